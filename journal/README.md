@@ -181,6 +181,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [How many tests run at once](test-concurrency.md)
 - [Injection points for the deliberate defects](injected-defects.md)
 - [Checking slots and channels from outside](checking-slots.md)
+- [The independent history check](independent-history-check.md)
 - [The checks of publishing](checks-of-publishing.md)
 - [Review of replaced checks](review-of-replaced-checks.md)
 - [Review of replaced checks for wire 7](review-of-replaced-checks-for-wire-7.md)

@@ -57,8 +57,8 @@ install_python_packages() {
 lint_python() {
     install_python_packages
     cd python
-    run_step ../.venv/bin/ruff format --check . ../testing/cases ../examples
-    run_step ../.venv/bin/ruff check . ../testing/cases ../examples
+    run_step ../.venv/bin/ruff format --check . ../testing/cases ../testing/history ../examples
+    run_step ../.venv/bin/ruff check . ../testing/cases ../testing/history ../examples
     run_step ../.venv/bin/mypy
 }
 

@@ -1,0 +1,22 @@
+# The independent history check
+
+## Problem
+
+The harness's checker was written with the product. An independent model-run test wrote a second recorder and checker, but that found none of the 108 known bugs of 3e43869e:
+it checked neither which concurrent write wins, nor waits, followers, resumed runs or backups. Another such test extended it to those kinds. It is in [testing/history](../testing/history/README.md), whose page lists what it cannot decide.
+
+## That it detects bugs
+
+On 3e43869e, 9 histories showed waits that succeed for lost writes, wrong winners, two promotions with one `--expect`, resumed runs that undo removals or have another base, a follower that stays at an isolated node,
+the loss of every pool after read errors, an eviction by a refused push, and backups without the payloads of pins. They showed no split rollback and no late refusal; only the self-test exercises those checks. It detects 22 of 22 injected defects.
+
+## Results
+
+| Commit | Histories | Writes | Faults | Hashed downloads | Checks | Violations |
+|---|---|---|---|---|---|---|
+| ea000191 | 23 | 8,839 | 503 | 21,844 | 503,528 | Three histories had a wait that succeeds for a lost write, and one the eviction below. No loss, divergence or crash |
+
+## A changed check
+
+`full-disks` with seed 1 blamed an invalid push for an eviction. The node's log has that eviction directly after a rebase, 15 s after a start, so it was the headroom's. The scenario now waits 30 s before its invalid pushes.
+A second reader found it as strict: the promise is about refused pushes, the comparison is unchanged, and 3e43869e still fails it.
