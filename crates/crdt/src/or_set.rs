@@ -430,6 +430,15 @@ impl OrSet {
         self.index.required_ids.contains(&self.derive_last_id(payload_hash))
     }
 
+    pub fn is_payload_live(&self, payload_hash: &Hash) -> bool {
+        self.index.live_ids.contains(&self.derive_last_id(payload_hash))
+    }
+
+    pub fn is_payload_inactive(&self, payload_hash: &Hash) -> bool {
+        let id = self.derive_last_id(payload_hash);
+        !self.index.live_ids.contains(&id) && self.index.required_ids.contains(&id)
+    }
+
     pub fn get_live(&self, payload_hash: &Hash) -> Option<LiveContribution> {
         let mut live = self.get_saved(payload_hash)?;
         live.contribution.weight =

@@ -49,6 +49,7 @@ mod query;
 mod readiness;
 mod records;
 mod replication;
+mod rotation;
 mod share;
 mod transfer;
 mod upgrade;

@@ -116,10 +116,8 @@ impl OrSet {
 
     /// Returns none for a fork, and for a rollback of an earlier release.
     pub fn list_rollback_prerequisites(&self, batch: BatchKey) -> Vec<RollbackPrerequisite> {
-        let last_part =
-            self.iter_batch_records(batch).last().map_or(&[][..], Record::get_operation_bytes);
-        let decoded = postcard::from_bytes::<(Operation, _)>(last_part);
-        decoded.map_or_else(|_| Vec::new(), |(.., prerequisites)| prerequisites)
+        let details = self.iter_batch_records(batch).last().map_or(&[][..], Record::get_details);
+        postcard::from_bytes(details).unwrap_or_default()
     }
 
     pub fn has_rollback_prerequisite(&self, prerequisite: RollbackPrerequisite) -> bool {

@@ -11,7 +11,11 @@ mod policy;
 mod revocation;
 mod slot_write;
 
-use std::{borrow::Borrow, fmt, hash};
+use std::{
+    borrow::Borrow,
+    fmt, hash,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use mergemesh_types::{BlobRef, Hash, Norm, Weight};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -50,6 +54,7 @@ pub const ADMIN_SEQUENCE: u32 = u32::MAX;
 
 /// The index of the first [`Operation`] variant whose first field must be the pool id.
 const FIRST_ENVELOPED_KIND: u32 = 8;
+const WRITE_SLOTS_KIND: u32 = 12;
 const UNLEASED_KIND: u32 = 19;
 /// `Add`, `Retract`, `Stage` and `WriteSlots`.
 const FREQUENT_KINDS: [u32; 4] = [2, 3, 11, 12];
@@ -269,7 +274,16 @@ pub enum RestrictionId {
 /// Any bytes are a record. One that does not decode is stored and replicated, and stops at most the
 /// pool that it names, so neither a newer release nor a defective record can stall replication.
 #[derive(Clone)]
-pub struct Record(ThinArc<(Hash, Option<u32>), u8>);
+pub struct Record(ThinArc<RecordHeader, u8>);
+
+struct RecordHeader {
+    id: Hash,
+    index: Option<u32>,
+    /// Caches the length of [`Record::get_details`], or is [`UNKNOWN_SIZE`].
+    details_size: AtomicU32,
+}
+
+const UNKNOWN_SIZE: u32 = u32::MAX;
 
 impl Record {
     pub fn new(timestamp_ms: u64, operation: &Operation) -> Self {
@@ -317,21 +331,26 @@ impl Record {
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self(ThinArc::from_header_and_slice((Hash::hash_bytes(bytes), None), bytes))
+        Self::from_parts(Hash::hash_bytes(bytes), None, bytes)
+    }
+
+    fn from_parts(id: Hash, index: Option<u32>, bytes: &[u8]) -> Self {
+        let header = RecordHeader { id, index, details_size: UNKNOWN_SIZE.into() };
+        Self(ThinArc::from_header_and_slice(header, bytes))
     }
 
     pub fn with_index(&self, index: u32) -> Self {
-        Self(ThinArc::from_header_and_slice((*self.get_id(), Some(index)), self.as_bytes()))
+        Self::from_parts(*self.get_id(), Some(index), self.as_bytes())
     }
 
     /// Returns the record's index in this process's [`RecordArchive`](crate::RecordArchive), if it
     /// comes from there.
     pub fn get_index(&self) -> Option<u32> {
-        self.0.header.header.1
+        self.0.header.header.index
     }
 
     pub fn get_id(&self) -> &Hash {
-        &self.0.header.header.0
+        &self.0.header.header.id
     }
 
     /// Returns the bytes by which a removal names the records that it has observed.
@@ -418,9 +437,22 @@ impl Record {
             .is_ok_and(|kind| FREQUENT_KINDS.contains(&kind))
     }
 
-    /// Returns whether any bytes follow the operation.
-    pub(crate) fn has_details(&self) -> bool {
-        self.split_operation().is_some_and(|(_, details)| !details.is_empty())
+    /// Returns the bytes that follow the operation. Only the first call decodes that, since each of the
+    /// hundreds of contributions in a part of a batch needs them.
+    pub(crate) fn get_details(&self) -> &[u8] {
+        let cached_size = &self.0.header.header.details_size;
+        if cached_size.load(Relaxed) == UNKNOWN_SIZE {
+            let size = self.split_operation().map_or(0, |(_, details)| details.len());
+            cached_size.store(size as u32, Relaxed);
+        }
+        &self.as_bytes()[self.as_bytes().len() - cached_size.load(Relaxed) as usize..]
+    }
+
+    /// Returns the write id of a `WriteSlots`, without decoding its writes.
+    fn decode_write_id(&self) -> Option<Hash> {
+        let (kind, _pool_id, write_id): (u32, Hash, Hash) =
+            postcard::from_bytes(self.get_operation_bytes()).ok()?;
+        [WRITE_SLOTS_KIND, UNLEASED_KIND].contains(&kind).then_some(write_id)
     }
 
     pub fn decode_details(&self) -> AddDetails {
@@ -439,16 +471,17 @@ impl Record {
     /// Returns the sequence of the restrictions that this `Add` or `WriteSlots` has observed for the
     /// payload that it selects. A record of an earlier release has none.
     pub fn decode_observed_sequence(&self) -> Option<u32> {
+        match self.decode_write_id() {
+            Some(write_id) if derive_rollback_id(write_id) == write_id => {
+                return Some(ADMIN_SEQUENCE);
+            }
+            Some(_) => return postcard::from_bytes(self.get_details()).ok(),
+            None => {}
+        }
         let sequence = match self.split_operation() {
             Some((Operation::Add(_), details)) => {
                 postcard::from_bytes(details).map(|(_, sequence): (AddDetails, _)| sequence)
             }
-            Some((Operation::WriteSlots(part), _))
-                if derive_rollback_id(part.write_id) == part.write_id =>
-            {
-                Ok(ADMIN_SEQUENCE)
-            }
-            Some((Operation::WriteSlots(_), details)) => postcard::from_bytes(details),
             _ => Ok(0),
         };
         sequence.ok()

@@ -207,7 +207,8 @@ impl History {
         let is_rollback_kept = (self.deselections.as_ref()?.heads.iter())
             .any(|(id, other)| *other == head && id.is_some_and(|id| self.is_kept(&id)));
         // An earlier release's rollback has no details, and what it has removed stays inactive.
-        (!self.is_kept(&head) && !is_rollback_kept && write.record.has_details()).then_some(time_ms)
+        (!self.is_kept(&head) && !is_rollback_kept && !write.record.get_details().is_empty())
+            .then_some(time_ms)
     }
 
     pub fn iter_kept_heads(&self) -> impl Iterator<Item = Hash> {

@@ -3,16 +3,19 @@
 //! An operator replaces the next disk as soon as this node is ready, and that disk may hold the
 //! only durable copy of such a blob. So the node is not ready until each is durable or unavailable.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use mergemesh_crdt::{BlobUse, Pools};
 use mergemesh_types::PayloadId;
 
 use super::Blobs;
+use crate::rotation::list_next_page;
 
 #[derive(Default)]
 pub(super) struct Recovery {
-    pending_blobs: BTreeSet<PayloadId>,
+    pending_blobs: BTreeMap<PayloadId, ()>,
+    /// The last blob that [`Blobs::prune_recovery`] has checked.
+    cursor: Option<PayloadId>,
     start_time: Duration,
 }
 
@@ -35,8 +38,9 @@ impl Blobs {
         missing_payload_ids: impl Iterator<Item = PayloadId>,
     ) {
         let payload_ids = self.iter_unsynced().chain(missing_payload_ids);
-        let pending_blobs = payload_ids.filter(|payload_id| is_needed(pools, payload_id)).collect();
-        self.recovery = Recovery { pending_blobs, start_time: now };
+        let pending_blobs =
+            payload_ids.filter(|id| is_needed(pools, id)).map(|id| (id, ())).collect();
+        self.recovery = Recovery { pending_blobs, cursor: None, start_time: now };
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -48,16 +52,18 @@ impl Blobs {
         self.recovery.start_time
     }
 
-    /// Stops waiting for the blobs that are unavailable or no longer needed.
+    /// Stops waiting for the blobs of the next page that are unavailable or no longer needed.
     pub fn prune_recovery(
         &mut self,
         pools: &Pools,
         is_unavailable: impl Fn(&Self, &PayloadId) -> bool,
     ) {
-        let mut pending_blobs = std::mem::take(&mut self.recovery.pending_blobs);
+        let page = list_next_page(&self.recovery.pending_blobs, &mut self.recovery.cursor);
         // No alarm ends the wait for a blob whose pool has been deleted since.
-        pending_blobs
-            .retain(|payload_id| !is_unavailable(self, payload_id) && is_needed(pools, payload_id));
-        self.recovery.pending_blobs = pending_blobs;
+        let ended =
+            page.into_iter().filter(|(id, _)| is_unavailable(self, id) || !is_needed(pools, id));
+        for payload_id in Vec::from_iter(ended.map(|(id, _)| *id)) {
+            self.recovery.remove_blob(&payload_id);
+        }
     }
 }

@@ -322,6 +322,7 @@ impl Core {
     }
 
     fn maintain_blobs(&mut self) {
+        self.transfers.rotate_monitored_transfers(self.context.now);
         let released =
             self.transfers.renew_and_expire_offers(&mut self.context, transfer_view!(self));
         self.release_blobs(released);

@@ -95,7 +95,7 @@ impl Core {
 
     /// Adds the files of offered uploads, whose writes may still be refused.
     fn add_offered_size(&self, usage: DiskUsage) -> DiskUsage {
-        let offered_size: u64 = (self.transfers.iter_payload_ids())
+        let offered_size: u64 = (self.transfers.iter_monitored_ids())
             .filter(|id| self.get_pools().get_blob_use(id) == BlobUse::Unused)
             .map(|id| self.transfers.get_allocated_size(&id))
             .sum();

@@ -120,7 +120,7 @@ impl Core {
 
     /// The timeout keeps a node ready while it evicts for a payload.
     fn lacks_space_for_live_payload(&self) -> bool {
-        self.transfers.iter_payload_ids().any(|payload_id| {
+        self.transfers.iter_timed_out_ids().any(|payload_id| {
             self.transfers.is_unavailable(&self.blobs, &payload_id)
                 && self.transfers.lacks_space_for_blob(&payload_id)
                 && (self.get_pools().iter_existing())
@@ -300,7 +300,7 @@ impl Core {
 
     /// Returns the number of blobs that are held, and the number being transferred.
     pub fn count_blobs(&self) -> (usize, usize) {
-        (self.blobs.iter_payload_ids().len(), self.transfers.iter_payload_ids().len())
+        (self.blobs.iter_payload_ids().len(), self.transfers.count_transfers())
     }
 
     /// Returns the bytes that users have removed and that an eviction can free.

@@ -37,6 +37,11 @@ pub(super) struct SearchState {
 }
 
 impl SearchState {
+    /// Returns whether a request, a slot or the link to a holder depends on each periodic check.
+    pub fn needs_monitoring(&self, now: Duration) -> bool {
+        Some(now) <= self.request_end || self.is_predecessor || self.has_found_holder
+    }
+
     pub fn clear_absence(&mut self) {
         (self.absence_time, self.is_absent) = (None, false);
     }
@@ -105,10 +110,12 @@ impl Transfers {
 
     pub(super) fn confirm_absences(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
         // Peers have announced every chunk of a blob that the disk refuses.
-        for transfer in self.table.iter_mut().filter(|it| it.suspension.refused_at.is_some()) {
+        for transfer in
+            self.table.iter_monitored_mut().filter(|it| it.suspension.refused_at.is_some())
+        {
             transfer.supply.search.clear_absence();
         }
-        let confirmed = self.table.iter().filter(|transfer| {
+        let confirmed = self.table.iter_monitored().filter(|transfer| {
             let (payload_id, search) = (transfer.get_payload_id(), &transfer.supply.search);
             search.absence_time.is_some() && !search.is_absent && {
                 let has_timeout = !search.is_predecessor || pools.is_referenced(&payload_id);

@@ -69,7 +69,7 @@ impl QueueMonitor {
         // Transfers that start later explain no delay, so a stream of new writes cannot postpone the
         // alarm forever.
         let is_serving_before = |time| oldest_served.is_some_and(|start| start <= time);
-        for transfer in table.iter_mut() {
+        for transfer in table.iter_monitored_mut() {
             transfer.suspension.refused_at.take_if(|time| now > *time + UNAVAILABLE_TIMEOUT);
             let is_queued = queue.contains(transfer) && transfer.has_holder();
             // A late chunk is probably behind those of earlier transfers.
@@ -106,7 +106,7 @@ impl QueueMonitor {
             return;
         }
         self.next_report = now + QUEUE_REPORT_INTERVAL;
-        let reports = Vec::from_iter(table.iter_mut().filter_map(|transfer| {
+        let reports = Vec::from_iter(table.iter_monitored_mut().filter_map(|transfer| {
             let age = transfer.supply.poll_report(now)?;
             Some((&*transfer, age.as_millis() as u32))
         }));

@@ -70,7 +70,8 @@ impl Transfers {
             _ => transfer.selected_at.max(transfer.supply.last_progress),
         });
         start_time.or(blobs.get_decoding_start(payload_id)).is_some_and(|start_time| {
-            let queued = self.table.iter().filter(|other| other.phase == Phase::Verifying);
+            let queued =
+                self.table.iter_monitored().filter(|other| other.phase == Phase::Verifying);
             let queued =
                 queued.map(|it| it.blob).chain(blobs.get_file(payload_id).map(|it| it.blob));
             let size = queued.map(|blob| blob.get_payload().size).max().unwrap_or(0);
@@ -87,7 +88,11 @@ impl Transfers {
     }
 
     pub fn list_deferred_blobs(&self) -> Vec<StoredBlob> {
-        self.table.iter().filter(|it| it.is_awaiting_binding()).map(|it| it.blob).collect()
+        self.table
+            .iter_monitored()
+            .filter(|it| it.is_awaiting_binding())
+            .map(|it| it.blob)
+            .collect()
     }
 
     /// Lists the peers that have announced that they hold the payload of `blob`.
@@ -106,7 +111,8 @@ impl Transfers {
     }
 
     pub fn list_waiting_files(&self) -> Vec<BlobFile> {
-        let waiting = self.table.iter().filter(|transfer| transfer.phase == Phase::Waiting);
+        let waiting =
+            self.table.iter_monitored().filter(|transfer| transfer.phase == Phase::Waiting);
         waiting.filter_map(Transfer::get_file).collect()
     }
 

@@ -1,6 +1,6 @@
 //! The blobs that every node fetches because a pool's records name them.
 
-use mergemesh_crdt::{BlobUse, Pool, Pools, Status};
+use mergemesh_crdt::{BlobUse, Pool, Pools};
 use mergemesh_types::PayloadId;
 
 use super::{TransferView, Transfers};
@@ -40,7 +40,7 @@ impl Transfers {
 
     pub fn count_missing_payloads(&self, pool: &Pool) -> usize {
         self.iter_payload_ids()
-            .filter(|payload_id| pool.contributions.get_live(payload_id).is_some())
+            .filter(|payload_id| pool.contributions.is_payload_live(payload_id))
             .count()
     }
 
@@ -48,17 +48,15 @@ impl Transfers {
         let base = pool.get_definition().map(|definition| definition.base.get_payload_id());
         let is_listed_as_unavailable = |payload_id: &PayloadId| {
             !self.is_disk_the_cause(payload_id)
-                && self.iter_unavailable().any(|id| id == *payload_id)
+                && self.has_timed_out(payload_id)
+                && self.is_absent(payload_id)
         };
         let is_pool_file = |payload_id: &PayloadId| {
             base == Some(*payload_id)
                 || pool.iter_files().any(|(_, files)| files.bundle.get_payload_id() == *payload_id)
                 || pool.is_pinned_as_current(payload_id)
                 || pool.is_pinned(payload_id) && !is_listed_as_unavailable(payload_id)
-                || matches!(
-                    pool.contributions.get_payload_status(payload_id),
-                    Some(Status::Inactive { .. })
-                )
+                || pool.contributions.is_payload_inactive(payload_id)
         };
         self.iter_payload_ids().filter(is_pool_file).count()
     }

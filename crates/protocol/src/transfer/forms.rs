@@ -80,7 +80,7 @@ impl Transfers {
 
     /// Gives up the stalled forms that would otherwise keep a removed link, or each other, forever.
     pub fn abandon_unobtainable_forms(&mut self, context: &mut Context, blobs: &Blobs) {
-        let abandoned = self.table.iter().filter(|transfer| {
+        let abandoned = self.table.iter_monitored().filter(|transfer| {
             transfer.blob.get_reference_id().is_some_and(|reference_id| {
                 (blobs.is_removed_link(&reference_id)
                     || self.is_unobtainable(blobs, &transfer.blob))

@@ -139,7 +139,7 @@ impl Transfers {
         silent_members.take_if(|(_, end_time)| now > *end_time);
         let dial = silent_members.clone().map(|(filter, _)| SearchAction::Dial(filter));
 
-        let (requested, others): (Vec<_>, Vec<_>) = (self.table.iter())
+        let (requested, others): (Vec<_>, Vec<_>) = (self.table.iter_monitored())
             .partition(|transfer| self.is_request_search_due(view, now, transfer));
         let background =
             others.into_iter().filter(|it| self.is_background_search_due(view, now, it));
@@ -164,7 +164,7 @@ impl Transfers {
     }
 
     fn retain_holder_links(&self, context: &mut Context) {
-        for transfer in self.table.iter() {
+        for transfer in self.table.iter_monitored() {
             if transfer.supply.search.has_found_holder && self.queue.contains(transfer) {
                 transfer.holders.keys().for_each(|link| context.retain_link(*link));
             }

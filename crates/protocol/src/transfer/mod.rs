@@ -152,8 +152,22 @@ impl Transfers {
         (now < self.steal_slowness_end).then_some(Slowness::Node).or(self.pace.get_slowness(now))
     }
 
-    pub fn iter_payload_ids(&self) -> impl ExactSizeIterator<Item = PayloadId> {
-        self.table.iter().map(Transfer::get_payload_id)
+    pub fn count_transfers(&self) -> usize {
+        self.table.count_transfers()
+    }
+
+    /// Its cost grows with the backlog, so no tick may call it.
+    pub fn iter_payload_ids(&self) -> impl Iterator<Item = PayloadId> {
+        self.table.iter_payload_ids()
+    }
+
+    /// Includes each transfer that has a file, and a bounded part of the others.
+    pub fn iter_monitored_ids(&self) -> impl Iterator<Item = PayloadId> {
+        self.table.iter_monitored().map(Transfer::get_payload_id)
+    }
+
+    pub fn iter_timed_out_ids(&self) -> impl Iterator<Item = PayloadId> {
+        self.table.iter_timed_out().map(Transfer::get_payload_id)
     }
 
     pub fn get_blob(&self, payload_id: &PayloadId) -> Option<StoredBlob> {
@@ -256,8 +270,8 @@ impl Transfers {
 
     pub fn iter_unavailable(&self) -> impl Iterator<Item = PayloadId> {
         self.table
-            .iter()
-            .filter(|transfer| transfer.supply.has_timed_out && transfer.supply.search.is_absent)
+            .iter_timed_out()
+            .filter(|transfer| transfer.supply.search.is_absent)
             .map(Transfer::get_payload_id)
     }
 }

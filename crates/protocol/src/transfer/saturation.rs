@@ -146,7 +146,8 @@ impl Transfers {
         }
         let is_saturated = self.is_saturated();
         let backlog_ids = BTreeSet::from_iter(backlogs.iter().flat_map(|it| &it.payload_ids));
-        for transfer in self.table.iter_mut() {
+        deferred_ids.iter().for_each(|payload_id| self.table.start_monitoring(payload_id));
+        for transfer in self.table.iter_monitored_mut() {
             let payload_id = transfer.get_payload_id();
             if backlog_ids.contains(&payload_id) {
                 transfer.backlog_time = Some(now);

@@ -81,7 +81,7 @@ impl Transfers {
         (self.queue.is_dirty, self.queue.has_ticked) = (true, true);
         self.announcer.flush_announcements(context, view, &mut self.table);
         self.seedings.handle_tick(context, view, &self.table);
-        for transfer in self.table.iter_mut().filter(|it| !it.holders.is_empty()) {
+        for transfer in self.table.iter_monitored_mut().filter(|it| !it.holders.is_empty()) {
             self.pace.check_lateness(context.now, view.links, transfer);
         }
         self.postpone_queued_payloads(context.now);
@@ -98,7 +98,7 @@ impl Transfers {
             self.reopen_chunk(key);
         }
         self.subscriptions.remove_link(link);
-        self.table.iter_mut().for_each(|transfer| transfer.remove_link(link, now));
+        self.table.update_all(|transfer| transfer.remove_link(link, now));
     }
 
     pub(super) fn finish_chunk_request(
@@ -124,6 +124,11 @@ impl Transfers {
         Some(transfer)
     }
 
+    /// Must be called before each round of the periodic checks.
+    pub fn rotate_monitored_transfers(&mut self, now: Duration) {
+        self.table.rotate_monitored(now);
+    }
+
     /// Returns whom to dial if the neighbors lack a blob.
     pub fn retry_idle_transfers(&mut self, context: &mut Context) -> Option<MemberFilter> {
         let Self { search, table, queue, announcer, .. } = self;
@@ -133,9 +138,7 @@ impl Transfers {
     /// Must be called before the timeouts are checked, after the process was paused or starved.
     pub fn discount_stall(&mut self, tick_delay: Duration, now: Duration) {
         if !tick_delay.is_zero() {
-            self.table
-                .iter_mut()
-                .for_each(|transfer| transfer.supply.postpone_timeout(tick_delay, now));
+            self.table.update_all(|transfer| transfer.supply.postpone_timeout(tick_delay, now));
         }
     }
 
@@ -157,7 +160,8 @@ impl Transfers {
     pub fn report_unavailable_blobs(&mut self, now: Duration, blobs: &Blobs, pools: &Pools) {
         self.queue_monitor.update_transfers(now, &mut self.table, &self.queue);
         self.confirm_absences(now, blobs, pools);
-        let candidates = self.table.iter().filter(|transfer| !transfer.supply.has_timed_out);
+        let candidates =
+            self.table.iter_monitored().filter(|transfer| !transfer.supply.has_timed_out);
         let payload_ids = candidates.map(Transfer::get_payload_id).filter(|payload_id| {
             self.is_idle(blobs, now, payload_id, UNAVAILABLE_TIMEOUT)
                 && pools.is_referenced(payload_id)

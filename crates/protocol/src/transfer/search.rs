@@ -35,7 +35,9 @@ impl Search {
         announcer: &mut Announcer,
     ) -> bool {
         let (now, mut needs_new_peer) = (context.now, false);
-        for transfer in table.iter_mut().filter(|transfer| transfer.phase != Phase::Uploading) {
+        for transfer in
+            table.iter_monitored_mut().filter(|transfer| transfer.phase != Phase::Uploading)
+        {
             if transfer.supply.has_failed() && now >= transfer.suspension.end {
                 queue.insert(transfer);
             }

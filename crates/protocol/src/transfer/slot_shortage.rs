@@ -36,7 +36,7 @@ impl Transfers {
             }
             self.table.get(&payload_id).is_some() && now <= *last_time + MAX_SHORTAGE_GAP
         });
-        for payload_id in self.iter_payload_ids().filter(|id| self.lacks_space_for_blob(id)) {
+        for payload_id in self.iter_monitored_ids().filter(|id| self.lacks_space_for_blob(id)) {
             for (pool_id, _, pool) in pools.iter_existing() {
                 let set = &pool.contributions;
                 if !tracked.contains(&(*pool_id, payload_id))

@@ -84,7 +84,7 @@ impl Transfers {
                 .is_some_and(|transfer| !transfer.is_sealed() || transfer.phase == Phase::Uploading)
         };
         // A blob without a record frees its space if it is unneeded, or ranks below `payload_id`.
-        let expects_space = self.iter_payload_ids().chain(other_payload_ids).any(|other| {
+        let expects_space = self.iter_monitored_ids().chain(other_payload_ids).any(|other| {
             let is_unneeded = || !is_leased(&other) && !self.is_offered(&other);
             self.has_any_file(blobs, &other)
                 && !pools.is_referenced(&other)

@@ -1,25 +1,56 @@
 //! All transfers of the node, and the queue of those that can make progress.
+//!
+//! Periodic checks visit only the **monitored** transfers, so their cost does not grow with a backlog. In a
+//! long backlog, the transfers without a file are **dormant**, and are monitored one page at a time.
 
-use std::{collections::BTreeMap, iter::successors, ops::Bound, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+    ops::Bound,
+    time::Duration,
+};
 
 use mergemesh_types::{BlobFile, PayloadId};
 
-use super::state::{Phase, Transfer};
-use crate::blobs::{DependencyIndex, MAX_HELD_LINK_COUNT};
+use super::state::{Phase, Priority, Transfer};
+use crate::{
+    blobs::{DependencyIndex, MAX_HELD_LINK_COUNT},
+    rotation::{MONITORED_PAGE_LENGTH, iter_after},
+};
 
 #[derive(Default)]
 pub(super) struct TransferTable {
-    transfers: BTreeMap<PayloadId, Transfer>,
+    monitored: BTreeMap<PayloadId, Box<Transfer>>,
+    dormant: BTreeMap<PayloadId, Box<Transfer>>,
+    timed_out_dormant_ids: BTreeSet<PayloadId>,
+    /// The last transfer of the monitored page.
+    cursor: Option<PayloadId>,
+    rotation_time: Duration,
     dependencies: DependencyIndex,
+}
+
+fn needs_monitoring(transfer: &Transfer, now: Duration) -> bool {
+    transfer.phase != Phase::Unallocated
+        || transfer.is_deferred
+        || transfer.priority == Priority::Leased
+        || transfer.supply.search.needs_monitoring(now)
+}
+
+/// A dormant transfer with a holder has been queued until `end_time`, which its timeout does not count.
+fn record_dormancy(transfer: &mut Transfer, end_time: Duration) {
+    if !transfer.supply.has_failed() && transfer.has_holder() {
+        transfer.supply.last_queued = transfer.supply.last_queued.max(end_time);
+    }
 }
 
 impl TransferTable {
     pub fn get(&self, payload_id: &PayloadId) -> Option<&Transfer> {
-        self.transfers.get(payload_id)
+        self.monitored.get(payload_id).or_else(|| self.dormant.get(payload_id)).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, payload_id: &PayloadId) -> Option<&mut Transfer> {
-        self.transfers.get_mut(payload_id)
+        self.start_monitoring(payload_id);
+        self.monitored.get_mut(payload_id).map(Box::as_mut)
     }
 
     /// Returns the transfer that writes to `file`.
@@ -41,19 +72,66 @@ impl TransferTable {
         active.or_else(|| self.iter_chain(payload_id).last())
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Transfer> {
-        self.transfers.values()
+    pub fn count_transfers(&self) -> usize {
+        self.monitored.len() + self.dormant.len()
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer> {
-        self.transfers.values_mut()
+    /// Its cost grows with the backlog, so no tick may call it.
+    pub fn iter_payload_ids(&self) -> impl Iterator<Item = PayloadId> {
+        self.monitored.keys().chain(self.dormant.keys()).copied()
     }
 
-    /// Iterates over every transfer once, starting after `cursor`.
+    /// Includes each transfer that has a file, or has changed since the last rotation.
+    pub fn iter_monitored(&self) -> impl Iterator<Item = &Transfer> + Clone {
+        self.monitored.values().map(Box::as_ref)
+    }
+
+    pub fn iter_monitored_mut(&mut self) -> impl Iterator<Item = &mut Transfer> {
+        self.monitored.values_mut().map(Box::as_mut)
+    }
+
+    /// Iterates over every monitored transfer once, starting after `cursor`.
     pub fn iter_rotated(&self, cursor: Option<PayloadId>) -> impl Iterator<Item = &Transfer> {
-        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let rotated = self.transfers.range((start, Bound::Unbounded)).chain(&self.transfers);
-        rotated.take(self.transfers.len()).map(|(_, transfer)| transfer)
+        iter_after(&self.monitored, cursor).map(|(_, transfer)| &**transfer)
+    }
+
+    pub fn iter_timed_out(&self) -> impl Iterator<Item = &Transfer> {
+        let dormant = self.timed_out_dormant_ids.iter().map(|id| &*self.dormant[id]);
+        self.iter_monitored().filter(|transfer| transfer.supply.has_timed_out).chain(dormant)
+    }
+
+    /// `update` must change neither [`needs_monitoring`] nor whether the transfer has timed out.
+    pub fn update_all(&mut self, mut update: impl FnMut(&mut Transfer)) {
+        self.iter_monitored_mut().for_each(&mut update);
+        for transfer in self.dormant.values_mut() {
+            record_dormancy(transfer, self.rotation_time);
+            update(transfer);
+        }
+    }
+
+    /// Replaces the monitored transfers that need no monitoring by the next page of dormant ones.
+    pub fn rotate_monitored(&mut self, now: Duration) {
+        self.rotation_time = now;
+        if self.count_transfers() > MONITORED_PAGE_LENGTH {
+            for (id, transfer) in self.monitored.extract_if(.., |_, it| !needs_monitoring(it, now))
+            {
+                self.timed_out_dormant_ids.extend(transfer.supply.has_timed_out.then_some(id));
+                self.dormant.insert(id, transfer);
+            }
+        }
+        let page = iter_after(&self.dormant, self.cursor).take(MONITORED_PAGE_LENGTH);
+        for payload_id in Vec::from_iter(page.map(|(id, _)| *id)) {
+            self.start_monitoring(&payload_id);
+            self.cursor = Some(payload_id);
+        }
+    }
+
+    pub fn start_monitoring(&mut self, payload_id: &PayloadId) {
+        if let Some(mut transfer) = self.dormant.remove(payload_id) {
+            self.timed_out_dormant_ids.remove(payload_id);
+            record_dormancy(&mut transfer, self.rotation_time);
+            self.monitored.insert(*payload_id, transfer);
+        }
     }
 
     pub fn iter_dependents(&self, dependency_id: PayloadId) -> impl Iterator<Item = PayloadId> {
@@ -67,11 +145,13 @@ impl TransferTable {
     pub fn insert(&mut self, transfer: Transfer) {
         let payload_id = transfer.get_payload_id();
         self.dependencies.insert_blob(&transfer.blob);
-        self.transfers.insert(payload_id, transfer);
+        self.start_monitoring(&payload_id);
+        self.monitored.insert(payload_id, Box::new(transfer));
     }
 
     pub fn remove(&mut self, payload_id: &PayloadId) -> Option<Transfer> {
-        let transfer = self.transfers.remove(payload_id)?;
+        self.start_monitoring(payload_id);
+        let transfer = *self.monitored.remove(payload_id)?;
         self.dependencies.remove_blob(&transfer.blob);
         Some(transfer)
     }

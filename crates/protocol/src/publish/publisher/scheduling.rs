@@ -22,7 +22,8 @@ use crate::{
 
 fn is_receiving(view: PoolView) -> bool {
     let transfers = view.node.transfers;
-    let mut times = transfers.iter_payload_ids().filter_map(|id| transfers.get_last_progress(&id));
+    let mut times =
+        transfers.iter_monitored_ids().filter_map(|id| transfers.get_last_progress(&id));
     times.any(|time| view.now < time + RECEPTION_WINDOW)
 }
 

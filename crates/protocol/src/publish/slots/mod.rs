@@ -30,7 +30,9 @@ use super::selection::{
     list_fetched_predecessors, select_value,
 };
 use super::write_groups::DeferredWrites;
-use crate::{publish::tuning::MAX_DEFERRED_PAYLOADS, transfer::SlotBacklog};
+use crate::{
+    publish::tuning::MAX_DEFERRED_PAYLOADS, rotation::list_next_page, transfer::SlotBacklog,
+};
 
 #[derive(Clone, Default)]
 pub(super) struct Slots {
@@ -43,6 +45,10 @@ pub(super) struct Slots {
     /// and their adds had not arrived.
     awaited_ids: BTreeSet<Hash>,
     unsettled: BTreeMap<SlotKey, UnsettledSlot>,
+    /// The last slot that [`Self::check_timeouts`] has visited.
+    timeout_cursor: Option<SlotKey>,
+    /// The slots that fetch another contribution than their winner.
+    replaced_fetchers: BTreeSet<SlotKey>,
     /// See [`SlotInput::emptied_order`]. A slot that was never served empty has no entry.
     emptied_orders: BTreeMap<SlotKey, SlotOrder>,
     /// The slots that permit no version, each with the payload if the disk refuses one.
@@ -246,9 +252,10 @@ impl Slots {
         self.update_slots(view, keys);
     }
 
-    /// Reevaluates the slots with a missing payload whose timeout has passed or started again.
+    /// Reevaluates the slots of the next page with a missing payload whose timeout has passed or started again.
     pub fn check_timeouts(&mut self, view: PoolView<impl Payloads>) {
-        let outdated = self.unsettled.iter().filter(|(_, slot)| {
+        let page = list_next_page(&self.unsettled, &mut self.timeout_cursor);
+        let outdated = page.into_iter().filter(|(_, slot)| {
             slot.missing.iter().any(|missing| {
                 let start_time = missing.is_winner.then_some(slot.start_time);
                 view.get_payload_state(missing.payload_id, start_time) != missing.state
@@ -572,6 +579,7 @@ impl Slots {
         let precedes_rollback = missing_winner.is_some();
         set_membership(&mut self.rollback_blockers, key, is_awaited || blocks_rollback(input));
         set_membership(&mut self.changed, key, next != slot.published);
+        set_membership(&mut self.replaced_fetchers, key, missing.iter().any(|it| !it.is_winner));
         self.affected_ids.extend(slot.next.get_id().into_iter().chain(next.get_id()));
         let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
         (slot.next, slot.missing, slot.precedes_rollback) = (next, missing, precedes_rollback);
@@ -674,13 +682,14 @@ impl Slots {
     /// Iterates over the contributions other than winners that the node fetches, each with whether
     /// that is only because its slot's winner is unavailable.
     pub fn iter_fetched_replaced_ids(&self) -> impl Iterator<Item = (Hash, bool)> {
-        let missing = self.unsettled.values().flat_map(|slot| &slot.missing);
+        let missing = self.replaced_fetchers.iter().flat_map(|key| &self.unsettled[key].missing);
         missing.filter(|it| !it.is_winner).map(|it| (it.id, it.is_predecessor))
     }
 
     /// Iterates over the slots that fetch several payloads although their winner may still arrive.
     pub fn iter_backlogs(&self) -> impl Iterator<Item = SlotBacklog> {
-        self.unsettled.values().filter(|slot| slot.missing.len() > 1).map(|slot| {
+        let slots = self.replaced_fetchers.iter().map(|key| &self.unsettled[key]);
+        slots.filter(|slot| slot.missing.len() > 1).map(|slot| {
             let pending = (slot.missing.iter())
                 .filter(|it| it.state == ContributionState::Pending && !it.is_predecessor);
             let payload_ids = pending.filter_map(|missing| missing.payload_id).collect();
