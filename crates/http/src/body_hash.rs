@@ -39,14 +39,17 @@ pub(crate) async fn verify_body_hash(mut request: Request, next: Next) -> HttpRe
 
 #[cfg(test)]
 mod tests {
+    use futures::TryStreamExt;
+
     use super::*;
-    use crate::{limits::Limits, upload::read_body};
+    use crate::{limits::Limits, upload::stream_upload};
 
     #[tokio::test]
     async fn a_body_with_another_hash_is_refused() {
         let read_verified = async |text: &'static str| {
             let body = create_verified_body(Body::from(text), Hash::hash_bytes(b"base"));
-            read_body(body, Limits::default(), "a test").await.map_err(|error| error.code)
+            let pieces = stream_upload(body, Limits::default()).map_ok(Vec::from);
+            pieces.try_concat().await.map_err(|error| error.code)
         };
         assert_eq!(read_verified("base").await, Ok(b"base".to_vec()));
         assert_eq!(read_verified("case").await, Err(ErrorCode::Refused));

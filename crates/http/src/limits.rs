@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use mergemesh_types::MemoryShare;
+
+/// The buffers of a connection whose request has the largest headers. It gives at most 2,048 connections.
+const CONNECTION_MEMORY_SIZE: usize = 128 << 10;
+
 /// The limits on requests are one team's largest share. All teams together get 1.5 times that.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -31,7 +36,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            max_connections: 2048,
+            max_connections: MemoryShare::CONNECTIONS.get_size() / CONNECTION_MEMORY_SIZE,
             max_writes: 128,
             max_removals: 128,
             max_downloads: 128,

@@ -3,6 +3,7 @@
 
 use std::{
     future::poll_fn,
+    panic::{AssertUnwindSafe, catch_unwind},
     pin::Pin,
     sync::{
         Arc, OnceLock,
@@ -27,7 +28,8 @@ fn create_runtime(thread_count: usize) -> Option<Runtime> {
     builder.on_thread_start(|| {
         _ = rustix::process::setpriority_process(None, DOWNLOAD_THREAD_NICENESS)
     });
-    builder.enable_all().build().ok()
+    // tokio panics if it cannot start a thread.
+    catch_unwind(AssertUnwindSafe(|| builder.enable_all().build().ok())).ok()?
 }
 
 pub(crate) fn is_download_thread() -> bool {

@@ -7,10 +7,15 @@ use mergemesh_api::{ApiError, ErrorCode};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
-use crate::limits::{Limits, TransferBudget};
+use crate::{
+    limits::{Limits, TransferBudget},
+    state::RequestState,
+};
 
 /// The largest body is that of a rollback, with fewer than 30,000 heads of 67 bytes.
 const MAX_JSON_SIZE: usize = 4 << 20;
+/// The limits on requests bound the smaller bodies.
+const MAX_UNCHARGED_SIZE: usize = 16 << 10;
 
 /// The authentication layer ends a body with an `ApiError` when its token becomes invalid.
 fn convert_body_error(error: axum::Error, byte_count: u64) -> ApiError {
@@ -53,16 +58,20 @@ pub(crate) fn stream_upload(
 /// Buffers a body, so the caller must hold a permit. `subject` names the request in errors.
 pub(crate) async fn read_body(
     body: Body,
-    limits: Limits,
+    state: &RequestState,
     subject: &str,
 ) -> Result<Vec<u8>, ApiError> {
-    let (mut chunks, mut bytes) = (stream_upload(body, limits), Vec::new());
+    let (mut chunks, mut bytes) = (stream_upload(body, state.limits), Vec::new());
     while let Some(chunk) = chunks.try_next().await? {
-        bytes.extend_from_slice(&chunk);
-        if bytes.len() > MAX_JSON_SIZE {
+        let size = bytes.len() + chunk.len();
+        if size > MAX_JSON_SIZE {
             let message = format!("the body of {subject} is limited to {MAX_JSON_SIZE} bytes");
             return Err(ApiError::new(ErrorCode::TooLarge, message));
+        } else if size > bytes.capacity().max(MAX_UNCHARGED_SIZE) {
+            state.reserve_body_memory(size.next_power_of_two() - bytes.capacity())?;
         }
+        bytes.reserve_exact(size.next_power_of_two() - bytes.len());
+        bytes.extend_from_slice(&chunk);
     }
     Ok(bytes)
 }
@@ -70,10 +79,10 @@ pub(crate) async fn read_body(
 /// Does what [`read_body`] does, and returns `None` for an empty body.
 pub(crate) async fn read_json_body<T: DeserializeOwned>(
     body: Body,
-    limits: Limits,
+    state: &RequestState,
     subject: &str,
 ) -> Result<Option<T>, ApiError> {
-    let bytes = read_body(body, limits, subject).await?;
+    let bytes = read_body(body, state, subject).await?;
     (!bytes.is_empty()).then(|| serde_json::from_slice(&bytes)).transpose().map_err(|error| {
         ApiError::new(ErrorCode::InvalidParameter, format!("invalid body of {subject}: {error}"))
     })

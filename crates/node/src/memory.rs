@@ -32,16 +32,16 @@ fn compute_arena_count(thread_count: usize, address_space_limit: Option<u64>) ->
     (max_size / ARENA_SIZE).min(thread_count as u64).max(1).try_into().unwrap_or(i32::MAX)
 }
 
-/// Applies `config.memory_limit` to the caches of the process and to its allocator. Call it before any
-/// thread starts.
+/// Applies the bytes of `memory_limit` to the caches of the process and to its allocator. Call it before
+/// any thread starts.
 ///
 /// glibc gets one arena for each thread that can be busy, instead of eight for each core. Every
 /// short-lived thread of a burst would otherwise leave its own partly used pages behind.
-pub fn limit_process_memory(config: &NodeConfig) {
-    set_memory_limit(config.memory_limit);
+pub fn limit_process_memory(config: &NodeConfig, memory_limit: usize) {
+    set_memory_limit(memory_limit);
     set_arena_limit(config.io_threads.max(config.merge_threads));
     #[cfg(target_env = "gnu")]
-    if let size @ ..MAX_MAPPING_THRESHOLD = config.memory_limit / MAPPING_THRESHOLD_DIVISOR {
+    if let size @ ..MAX_MAPPING_THRESHOLD = memory_limit / MAPPING_THRESHOLD_DIVISOR {
         // SAFETY: the function has no precondition.
         unsafe {
             libc::mallopt(libc::M_MMAP_THRESHOLD, size as i32);

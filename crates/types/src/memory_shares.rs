@@ -31,6 +31,17 @@ impl MemoryShare {
     /// One team's unsent JSON responses.
     pub const RESPONSES: Self = Self { divisor: 16, max_mib: 128 };
 
+    /// One team's JSON requests.
+    pub const REQUEST_BODIES: Self = Self { divisor: 16, max_mib: 128 };
+    /// The text of the safetensors headers in one team's uploads, whose pushes take 25 to 50 times that.
+    pub const HEADERS: Self = Self { divisor: 64, max_mib: 64 };
+    /// The least that one team's uploads get.
+    pub const UPLOADS: Self = Self { divisor: 6, max_mib: 40 };
+    /// One archive of config and tokenizer files.
+    pub const ARCHIVE: Self = Self { divisor: 6, max_mib: 128 };
+    /// The buffers of all clients' connections.
+    pub const CONNECTIONS: Self = Self { divisor: 2, max_mib: 256 };
+
     pub fn get_size(self) -> usize {
         (MEMORY_LIMIT.load(Ordering::Relaxed) / self.divisor).min(self.max_mib << 20)
     }

@@ -41,6 +41,8 @@ const DEFAULT_LISTEN: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LO
 const DEFAULT_HTTP_LISTEN: SocketAddr =
     SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7480));
 const MAX_DEFAULT_IO_THREADS: usize = 8;
+/// A container may see all cores of its machine, and each thread has up to 12 MiB of buffers.
+const MIN_MIB_PER_MERGE_THREAD: usize = 64;
 /// Messages and requests mostly run under one lock, so more threads for them only add wakeups.
 const IO_THREADS_PER_MESSAGE_THREAD: usize = 4;
 
@@ -82,11 +84,11 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let files = CredentialFiles::new(&settings)?;
     let node_config =
         create_node_config(&settings, &files, whole_fleet_start, accept_directory_copy)?;
+    limit_process_memory(&node_config, read_enforced_mib(&settings) << 20);
     let http_address = settings.http_listen.unwrap_or(DEFAULT_HTTP_LISTEN);
     let certificate = files.read_certificate()?;
     let reload_state = watch::Sender::new(ReloadState { certificate, has_failed: false });
     let http_config = create_http_config(&settings, http_address, reload_state.subscribe())?;
-    limit_process_memory(&node_config);
     initialize_logging(&settings)?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -161,6 +163,16 @@ fn parse_host_and_port(flag: &str, text: &str) -> Result<String> {
     Ok(text.trim().to_owned())
 }
 
+/// Returns `--memory-limit` without what `--merge-memory` implies, which is no reason to refuse a request.
+fn read_enforced_mib(settings: &NodeSettings) -> usize {
+    compute_available_memory(1).min(settings.memory_limit.unwrap_or(u32::MAX)) as usize
+}
+
+fn get_merge_thread_count(settings: &NodeSettings) -> usize {
+    let max_count = (read_enforced_mib(settings) / MIN_MIB_PER_MERGE_THREAD).max(1);
+    settings.merge_threads.map_or(get_core_count().min(max_count), NonZeroUsize::get)
+}
+
 fn get_io_thread_count(settings: &NodeSettings) -> usize {
     settings.io_threads.map_or(get_core_count().min(MAX_DEFAULT_IO_THREADS), NonZeroUsize::get)
 }
@@ -208,7 +220,7 @@ fn create_node_config(
         accepts_directory_copy,
         is_ephemeral: settings.ephemeral == Some(true),
         io_threads: get_io_thread_count(settings),
-        merge_threads: settings.merge_threads.map_or_else(get_core_count, NonZeroUsize::get),
+        merge_threads: get_merge_thread_count(settings),
         max_bandwidth: settings.max_bandwidth.as_deref().map(parse_bandwidth).transpose()?,
         version_cache_size: settings
             .version_cache_mib

@@ -63,7 +63,8 @@ pub struct NodeSettings {
     #[arg(long, env = "MERGEMESH_EPHEMERAL", value_name = "BOOL", num_args = 0..=1)]
     #[arg(default_missing_value = "true", value_parser = BoolishValueParser::new())]
     pub ephemeral: Option<bool>,
-    /// Threads that compute merges. Fewer also keep less memory after a burst [default: the core count]
+    /// Threads that compute merges. Fewer also keep less memory after a burst [default: the core count,
+    /// and at most one for each 64 MiB of --memory-limit]
     #[arg(long, env = "MERGEMESH_MERGE_THREADS", value_name = "N")]
     pub merge_threads: Option<NonZeroUsize>,
     /// The memory of the whole node, at least 128, of which its models may take half [default: that of

@@ -1,10 +1,14 @@
 //! The start of a container, which a node checks before it stores any frame.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use mergemesh_merge::Density;
 use mergemesh_tensor::{Layout, MAX_HEADER_SIZE, PayloadError};
 use mergemesh_types::{BlobRef, Hash};
+use parking_lot::Mutex;
 
 /// The count of bytes that [`is_encoded`] needs.
 pub const MAGIC_SIZE: usize = 8;
@@ -29,6 +33,27 @@ pub(crate) enum Version {
 /// Returns whether the bytes that start with `prefix` are an encoded payload.
 pub fn is_encoded(prefix: &[u8]) -> bool {
     prefix.starts_with(&MAGIC)
+}
+
+/// Most deltas of a pool have the same header, and a merge has many of them open at once.
+fn parse_shared_layout(
+    header: &[u8],
+    size: u64,
+    base: Option<&Layout>,
+) -> Result<Arc<Layout>, PayloadError> {
+    static LAYOUTS: Mutex<BTreeMap<(Hash, u64), Weak<Layout>>> = Mutex::new(BTreeMap::new());
+    let key = (Hash::hash_bytes(header), size);
+    if let Some(layout) = LAYOUTS.lock().get(&key).and_then(Weak::upgrade) {
+        return Ok(layout);
+    }
+    let layout = Arc::new(Layout::parse_with_base(header, size, base)?);
+    let mut layouts = LAYOUTS.lock();
+    // Removing the dropped ones only at these lengths takes constant time on average.
+    if layouts.len().is_power_of_two() {
+        layouts.retain(|_, layout| layout.strong_count() > 0);
+    }
+    layouts.insert(key, Arc::downgrade(&layout));
+    Ok(layout)
 }
 
 /// What the first bytes of an encoded payload say.
@@ -102,7 +127,7 @@ impl Header {
             return Err(PayloadError::MalformedEncoding(cause));
         }
         Ok(Some(Self {
-            layout: Arc::new(Layout::parse_with_base(canonical_header, canonical_size, base)?),
+            layout: parse_shared_layout(canonical_header, canonical_size, base)?,
             base_hash: (base_hash != Hash::default()).then_some(base_hash),
             trim_density: fields.get(PREFIX_SIZES[0]).copied().and_then(Density::from_percent),
             reference,

@@ -35,6 +35,15 @@ impl ChunkSource for CountingSource {
 }
 
 #[test]
+fn the_open_containers_of_equal_headers_share_one_layout() {
+    let [first, second] = [1.0, 2.0].map(|value| {
+        let payload = TestPayload::new(&[create_tensor("w", F32, &[100], &[value; 100])]);
+        Container::read(&payload.encode_with(&EncodeOptions::default())).unwrap()
+    });
+    assert!(Arc::ptr_eq(&first.get_header().layout, &second.get_header().layout));
+}
+
+#[test]
 fn a_decoder_for_each_range_reads_the_factors_about_once() {
     let (rng, shape, rank) = (&mut StdRng::seed_from_u64(1), [8191, 130], 61);
     let [left, right] = shape.map(|count| sample_values(rng, count as usize * rank, 0.02));

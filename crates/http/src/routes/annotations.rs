@@ -74,10 +74,10 @@ pub async fn annotate_version(
     body: Body,
 ) -> HttpResult<Json<AnnotateResponse>> {
     principal.require_role(Role::Write)?;
-    let limits = state.limits;
+    let request_state = state.clone();
     let write = state.run_write(async move |node| {
         let values: Option<BTreeMap<String, Value>> =
-            read_json_body(body, limits, "an object of keys and values").await?;
+            read_json_body(body, &request_state, "an object of keys and values").await?;
         let values = values.into_iter().flatten().map(convert_value).collect::<Result<_, _>>()?;
         node.annotate_version(&pool, &principal, parameters, values).await
     });

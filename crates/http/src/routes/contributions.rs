@@ -22,8 +22,9 @@ use crate::{
     upload::{read_json_body, stream_upload},
 };
 
-/// A longer page has waited for its team's turns while it was built, and is too large to hold in a queue.
-const MAX_QUEUED_PAGE_LENGTH: usize = 1000;
+/// A shorter page is encoded in microseconds. A longer one has waited for its team's turns while it was
+/// built, and is too large to hold in a queue.
+const QUEUED_PAGE_LENGTHS: std::ops::RangeInclusive<usize> = 17..=1000;
 
 /// Push a delta (write)
 #[utoipa::path(
@@ -110,7 +111,7 @@ pub async fn list_contributions(
     let permit = state.acquire_permit(&state.listing_limit)?;
     let page = state.node.list_contributions(&pool, parameters).await?;
     let create_response = || create_json_response(&page, permit);
-    Ok(match page.contributions.len() <= MAX_QUEUED_PAGE_LENGTH {
+    Ok(match QUEUED_PAGE_LENGTHS.contains(&page.contributions.len()) {
         true => state.node.run_bulk_read(create_response).await,
         false => create_response(),
     })
@@ -175,7 +176,7 @@ pub async fn find_parent(
 ) -> HttpResult<Json<ParentResponse>> {
     principal.require_role(Role::Write)?;
     let _permit = state.acquire_permit(&state.listing_limit)?;
-    let query = read_json_body(body, state.limits, "a search for a parent").await?;
+    let query = read_json_body(body, &state, "a search for a parent").await?;
     let query = query.ok_or_else(|| {
         ApiError::new(ErrorCode::InvalidParameter, "the body must be a sample of the delta")
     })?;

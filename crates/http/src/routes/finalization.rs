@@ -22,9 +22,9 @@ pub async fn finalize_fleet(
     body: Body,
 ) -> HttpResult<(StatusCode, Json<FinalizeResponse>)> {
     principal.require_role(Role::Admin)?;
-    let limits = state.limits;
+    let request_state = state.clone();
     let write = state.run_write(async move |node| {
-        let request = read_json_body(body, limits, "a finalization").await?;
+        let request = read_json_body(body, &request_state, "a finalization").await?;
         node.finalize_fleet(request.unwrap_or_default()).await
     });
     let response = write.await?;

@@ -43,10 +43,10 @@ pub async fn remove_members(
     body: Body,
 ) -> HttpResult<(StatusCode, Json<RemoveMembersResponse>)> {
     principal.require_role(Role::Admin)?;
-    let limits = state.limits;
+    let request_state = state.clone();
     let write = state.run_write(async move |node| {
         let request: Option<RemoveMembersRequest> =
-            read_json_body(body, limits, "a removal of members").await?;
+            read_json_body(body, &request_state, "a removal of members").await?;
         node.remove_members(request.map(|it| it.node_ids).unwrap_or_default()).await
     });
     let response = write.await?;

@@ -40,9 +40,9 @@ pub async fn set_policy(
     body: Body,
 ) -> HttpResult<Json<PolicyResponse>> {
     principal.require_role(Role::Admin)?;
-    let limits = state.limits;
+    let request_state = state.clone();
     let write = state.run_write(async move |node| {
-        let policy = read_json_body(body, limits, "a policy").await?;
+        let policy = read_json_body(body, &request_state, "a policy").await?;
         let policy = policy.ok_or_else(|| {
             ApiError::new(
                 ErrorCode::InvalidParameter,

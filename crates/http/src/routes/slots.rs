@@ -94,10 +94,14 @@ pub async fn roll_back_pool(
     body: Body,
 ) -> HttpResult<Json<RollbackResponse>> {
     principal.require_role(Role::Admin)?;
-    let limits = state.limits;
+    let request_state = state.clone();
     let write = state.run_write(async move |node| {
-        node.roll_back_pool(&pool, parameters, read_json_body(body, limits, "a rollback").await?)
-            .await
+        node.roll_back_pool(
+            &pool,
+            parameters,
+            read_json_body(body, &request_state, "a rollback").await?,
+        )
+        .await
     });
     Ok(Json(write.await?))
 }

@@ -48,9 +48,9 @@ pub async fn write_team(
     body: Body,
 ) -> HttpResult<Json<TeamResponse>> {
     principal.require_role(Role::Write)?;
-    let (pool, limits): (PoolAddress, _) = (pool.parse()?, state.limits);
+    let (pool, request_state): (PoolAddress, _) = (pool.parse()?, state.clone());
     let write = state.run_write(async move |node| {
-        let plan = read_json_body(body, limits, "a team-wide write").await?;
+        let plan = read_json_body(body, &request_state, "a team-wide write").await?;
         node.write_team(&pool, &principal, team, action, plan).await
     });
     Ok(Json(write.await?))

@@ -23,9 +23,12 @@ pub async fn unite_fleets(
     body: Body,
 ) -> HttpResult<(StatusCode, Json<UniteResponse>)> {
     principal.require_role(Role::Admin)?;
-    let limits = state.limits;
+    let request_state = state.clone();
     let write = state.run_write(async move |node| {
-        node.unite_fleets(read_json_body(body, limits, "a union").await?.unwrap_or_default()).await
+        node.unite_fleets(
+            read_json_body(body, &request_state, "a union").await?.unwrap_or_default(),
+        )
+        .await
     });
     let response = write.await?;
     Ok((get_creation_status(response.duplicate), Json(response)))

@@ -13,6 +13,7 @@ use mergemesh_api::{ApiError, ErrorCode, TokenClaims};
 use mergemesh_node::Node;
 use mergemesh_quota::{Account, FairLimit, FairQueue, Permit};
 use mergemesh_types::MemoryShare;
+use parking_lot::Mutex;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::{fleet_cache::FleetCache, hub_checksums::ChecksumCache, hub_loads::HubLoads};
@@ -41,6 +42,7 @@ pub(crate) struct ServerState {
     pub download_limit: FairLimit,
     pub listing_limit: FairLimit,
     pub response_memory: FairLimit,
+    body_memory: FairLimit,
     /// Lets each team hold the sets of one diff at a time.
     pub diff_search_queue: FairQueue,
     pub diff_queue: FairQueue,
@@ -75,6 +77,10 @@ impl ServerState {
                 MemoryShare::RESPONSES.get_size(),
                 "bytes of unsent responses",
             ),
+            body_memory: FairLimit::new(
+                MemoryShare::REQUEST_BODIES.get_size(),
+                "bytes of JSON requests",
+            ),
             diff_search_queue: FairQueue::new(tokio::sync::Semaphore::MAX_PERMITS),
             diff_queue: FairQueue::new(MAX_RUNNING_DIFF_COUNT),
             event_stream_limit: FairLimit::new(limits.max_event_streams, "event streams"),
@@ -99,6 +105,8 @@ pub(crate) struct RequestState {
     server: Arc<ServerState>,
     pub node: Node,
     payload_form: PayloadForm,
+    /// They outlast the body, since the request holds what it has parsed.
+    body_permits: Arc<Mutex<Vec<Permit>>>,
 }
 
 impl Deref for RequestState {
@@ -130,7 +138,15 @@ impl RequestState {
             node: server.node.clone_for_account(account).with_token(claims, message),
             server,
             payload_form,
+            body_permits: Arc::default(),
         }
+    }
+
+    /// Charges `size` more bytes of the request's body to its team, until the request ends.
+    pub fn reserve_body_memory(&self, size: usize) -> Result<(), ApiError> {
+        let permit = self.body_memory.acquire_amount(self.node.get_account(), size)?;
+        self.body_permits.lock().push(permit);
+        Ok(())
     }
 
     pub fn acquire_permit(&self, limit: &FairLimit) -> Result<Permit, ApiError> {

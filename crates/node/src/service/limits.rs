@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
+use mergemesh_api::{ApiError, ErrorCode};
 use mergemesh_quota::{FairLimit, FairQueue, SpaceLimit};
+use mergemesh_types::MemoryShare;
 use tokio::sync::Semaphore;
 
 use super::bulk_reads::BulkReads;
 use crate::blob::SEGMENT_SIZE;
 
-/// Four headers of the largest size.
-const HEADER_BUDGET: usize = 64 << 20;
-/// Each archive of config files is held in memory, with up to 128 MiB, while it is stored.
+/// Each archive of config files is held in memory while it is stored.
 const MAX_ARCHIVE_COUNT: usize = 2;
 /// Each holds a thread, and a few copies of a pinned set.
 const MAX_MANIFEST_READ_COUNT: usize = 4;
@@ -18,8 +18,21 @@ const MAX_MANIFEST_READ_COUNT: usize = 4;
 const MAX_SEGMENT_MEMORY: usize = 256 << 20;
 /// One upload's batches, its writer's buffers, and the read buffers of its four connections.
 pub(super) const MAX_UPLOAD_MEMORY: usize = 5 << 20;
-/// A team's concurrent uploads, however small `--merge-memory` is.
-const MIN_UPLOAD_COUNT: usize = 8;
+
+/// Fails if `size` bytes of `subject` exceed `share`. A node with more memory may accept them.
+pub(super) fn check_memory_share(
+    share: MemoryShare,
+    size: usize,
+    subject: &str,
+) -> Result<(), ApiError> {
+    let max_size = share.get_size();
+    (size <= max_size).then_some(()).ok_or_else(|| {
+        let message = format!(
+            "{subject} exceeds the {max_size} bytes that this node's --memory-limit allows for it"
+        );
+        ApiError::new(ErrorCode::Overloaded, message)
+    })
+}
 
 pub(crate) struct ServiceLimits {
     pub header_memory: FairLimit,
@@ -35,9 +48,12 @@ impl ServiceLimits {
     /// One team's uploads get as much memory as all downloads.
     pub fn new(download_memory: usize) -> Self {
         let segment_count = download_memory.min(MAX_SEGMENT_MEMORY) / SEGMENT_SIZE as usize;
-        let upload_memory = download_memory.max(MIN_UPLOAD_COUNT * MAX_UPLOAD_MEMORY);
+        let upload_memory = download_memory.max(MemoryShare::UPLOADS.get_size());
         Self {
-            header_memory: FairLimit::new(HEADER_BUDGET, "bytes of safetensors headers in uploads"),
+            header_memory: FairLimit::new(
+                MemoryShare::HEADERS.get_size(),
+                "bytes of safetensors headers in uploads",
+            ),
             upload_memory: FairLimit::new(upload_memory, "bytes of upload buffers"),
             upload_space: SpaceLimit::default(),
             archives: FairQueue::new(MAX_ARCHIVE_COUNT),

@@ -169,7 +169,7 @@ pub async fn describe_hub_paths(
     body: Body,
 ) -> Result<Json<Vec<HubFile>>, HttpError> {
     let _permit = state.acquire_permit(&state.listing_limit)?;
-    let body = read_body(body, state.limits, "a request for paths").await?;
+    let body = read_body(body, &state, "a request for paths").await?;
     let names = parse_paths(&headers, &body)?;
     Ok(Json(describe_paths(&state, &path, |name| names.contains(name)).await?))
 }

@@ -12,12 +12,12 @@ use mergemesh_checkpoint::{CONFIG_NAME, WeightFiles, sample_base, select_weights
 use mergemesh_crdt::{BundledFile, PoolFiles};
 use mergemesh_protocol::WriteRequest;
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
-use mergemesh_types::{BlobRef, Hash, PayloadId};
+use mergemesh_types::{BlobRef, Hash, MemoryShare, PayloadId};
 
 use crate::{
     Node, OpenBlob,
     driver::StateCondition,
-    service::{describe_missing_pool, pools::bundle::create_bundle},
+    service::{describe_missing_pool, limits::check_memory_share, pools::bundle::create_bundle},
     threads::run_and_wait,
 };
 
@@ -98,9 +98,11 @@ impl Node {
                 let message = format!("the archive exceeds the limit of {MAX_ARCHIVE_SIZE} bytes");
                 return Err(ApiError::new(ErrorCode::TooLarge, message));
             }
+            check_memory_share(MemoryShare::ARCHIVE, archive.len() + piece.len(), "the archive")?;
             archive.extend_from_slice(&piece);
         }
-        let (pieces, files) = run_and_wait(move || create_bundle(&archive)).await?;
+        archive.shrink_to_fit();
+        let (pieces, files) = run_and_wait(move || create_bundle(&archive.into())).await?;
         let ingest = Ingest::for_base(IngestLimits::default());
         let upload =
             self.receive_upload(ingest, false, stream::iter(pieces.into_iter().map(Ok))).await?;

@@ -1,13 +1,13 @@
 //! Converts a tar archive of config and tokenizer files into a bundle.
 
-use std::{collections::BTreeMap, io::Read};
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use mergemesh_api::{ApiError, ErrorCode, MAX_FILE_COUNT, quote_text, validate_file_name};
 use mergemesh_checkpoint::check_weights_key;
 use mergemesh_crdt::BundledFile;
 use mergemesh_tensor::{Dtype, Layout, TensorSpec};
-use mergemesh_types::{BlobRef, Hash};
+use mergemesh_types::{BlobRef, CHUNK_SIZE, Hash};
 use serde::de::IgnoredAny;
 
 const BLOCK_SIZE: u64 = 512;
@@ -19,13 +19,20 @@ fn describe_invalid_archive(cause: impl ToString) -> ApiError {
 
 /// A pool's files never change, so one that `transformers` cannot parse must not be stored. Python
 /// refuses a byte order mark, and reads and writes `NaN` and `Infinity`.
-fn normalize_json(content: Vec<u8>) -> anyhow::Result<Vec<u8>> {
-    let text = String::from_utf8(content)?;
-    let text = text.trim_start_matches('\u{feff}');
-    serde_json::from_str::<IgnoredAny>(
-        &text.replace("NaN", "0.0").replace("Infinity", "0.000000"),
-    )?;
-    Ok(text.into())
+///
+/// Returns the size of `content` without such a mark.
+fn check_json(content: &[u8]) -> anyhow::Result<usize> {
+    let text = str::from_utf8(content)?.trim_start_matches('\u{feff}');
+    if serde_json::from_str::<IgnoredAny>(text).is_err() {
+        let mut copy = text.as_bytes().to_vec();
+        for (constant, number) in [("NaN", "0.0"), ("Infinity", "0.000000")] {
+            for (index, _) in text.match_indices(constant) {
+                copy[index..][..number.len()].copy_from_slice(number.as_bytes());
+            }
+        }
+        serde_json::from_slice::<IgnoredAny>(&copy)?;
+    }
+    Ok(text.len())
 }
 
 /// Checks the bytes after the last entry. Only the marker shows that no entry is missing, and an
@@ -40,10 +47,11 @@ fn check_end_marker(rest: &[u8]) -> Result<(), ApiError> {
     }
 }
 
-fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
+/// Returns the range of each file in `archive`, so that none is copied.
+fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Range<usize>>, ApiError> {
     let (mut files, mut end_offset) = (BTreeMap::new(), 0);
     for entry in tar::Archive::new(archive).entries().map_err(describe_invalid_archive)? {
-        let mut entry = entry.map_err(describe_invalid_archive)?;
+        let entry = entry.map_err(describe_invalid_archive)?;
         end_offset = entry.raw_file_position().saturating_add(entry.size());
         let path = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
         let name = path.strip_prefix("./").unwrap_or(&path);
@@ -58,24 +66,23 @@ fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
         if !entry_type.is_file() {
             return refuse_file("is not a regular file; use tar --dereference");
         }
-        let mut content = Vec::new();
-        entry.read_to_end(&mut content).map_err(describe_invalid_archive)?;
-        if content.len() as u64 != entry.size() {
-            return refuse_file("is truncated");
-        } else if content.starts_with(b"version https://git-lfs") {
+        let mut range = entry.raw_file_position() as usize..end_offset as usize;
+        let Some(content) = archive.get(range.clone()) else { return refuse_file("is truncated") };
+        if content.starts_with(b"version https://git-lfs") {
             return refuse_file("is a Git LFS pointer; run git lfs pull");
         }
         if name.ends_with(".json") {
-            content = normalize_json(content).map_err(|cause| {
-                ApiError::new(
-                    ErrorCode::InvalidPayload,
-                    format!("{name} is not valid JSON: {cause}"),
-                )
-            })?;
+            range.start = range.end
+                - check_json(content).map_err(|cause| {
+                    ApiError::new(
+                        ErrorCode::InvalidPayload,
+                        format!("{name} is not valid JSON: {cause}"),
+                    )
+                })?;
         }
-        check_weights_key(name, &content)
+        check_weights_key(name, &archive[range.clone()])
             .map_err(|cause| ApiError::new(ErrorCode::InvalidPayload, cause))?;
-        if files.insert(name.to_owned(), content.into()).is_some() {
+        if files.insert(name.to_owned(), range).is_some() {
             return refuse_file("occurs twice");
         }
     }
@@ -90,7 +97,7 @@ fn parse_archive(archive: &[u8]) -> Result<BTreeMap<String, Bytes>, ApiError> {
 
 /// Returns the bundle's pieces and file table. The bundle is a canonical safetensors file with one
 /// U8 tensor for each file, so it is stored and replicated like any payload.
-pub(crate) fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFile>), ApiError> {
+pub(crate) fn create_bundle(archive: &Bytes) -> Result<(Vec<Bytes>, Vec<BundledFile>), ApiError> {
     let contents = parse_archive(archive)?;
     let specs = contents.iter().map(|(name, content)| TensorSpec {
         name: name.clone(),
@@ -100,10 +107,11 @@ pub(crate) fn create_bundle(archive: &[u8]) -> Result<(Vec<Bytes>, Vec<BundledFi
     let layout = Layout::new(specs.collect()).map_err(describe_invalid_archive)?;
     let (mut pieces, mut files) = (vec![Bytes::copy_from_slice(layout.get_header())], Vec::new());
     for tensor in layout.get_tensors() {
-        let bytes = contents[&tensor.name].clone();
+        let bytes = archive.slice(contents[&tensor.name].clone());
         let content = BlobRef { hash: Hash::hash_bytes(&bytes), size: bytes.len() as u64 };
         files.push(BundledFile { name: tensor.name.clone(), offset: tensor.range.start, content });
-        pieces.push(bytes);
+        // An upload copies each piece.
+        pieces.extend(bytes.chunks(CHUNK_SIZE).map(|piece| bytes.slice_ref(piece)));
     }
     Ok((pieces, files))
 }

@@ -26,12 +26,15 @@ use mergemesh_store::{TemporaryPath, is_disk_full};
 use mergemesh_tensor::{
     Ingest, IngestError, IngestLimits, Layout, MAX_HEADER_SIZE, TemporarySpill,
 };
-use mergemesh_types::{BlobFile, BlobRef, Hash, Norm, UploadKey, Weight};
+use mergemesh_types::{BlobFile, BlobRef, Hash, MemoryShare, Norm, UploadKey, Weight};
 use tokio::sync::mpsc;
 
 use self::{canonical::CanonicalWriter, encoded::EncodedWriter, plain::PlainWriter};
 pub(super) use self::{references::convert_reference_problem, sample::SampledUpload};
-use super::{convert_write_error, limits::MAX_UPLOAD_MEMORY};
+use super::{
+    convert_write_error,
+    limits::{MAX_UPLOAD_MEMORY, check_memory_share},
+};
 use crate::{
     Node,
     blob::{find_damaged_link, is_caused_by_base},
@@ -214,8 +217,10 @@ fn reserve_header_memory(node: &Node, first_batch: &[u8]) -> Result<Option<Permi
         let size = first_batch.first_chunk().copied().map(u64::from_le_bytes);
         size.filter(|size| *size <= MAX_HEADER_SIZE).map(|size| size as usize)
     };
-    let acquire_memory =
-        |size| node.0.limits.header_memory.acquire_amount(node.get_account(), size);
+    let acquire_memory = |size| {
+        check_memory_share(MemoryShare::HEADERS, size, "the safetensors header")?;
+        node.0.limits.header_memory.acquire_amount(node.get_account(), size)
+    };
     size.filter(|size| *size >= BATCH_SIZE).map(acquire_memory).transpose()
 }
 
