@@ -6,5 +6,5 @@
 - **Fix:** Those loops use the threads that they get, or the calling one, and a shared merge without a thread fails and is repeated. The work of each
   storage effect and of each merge runs in `run_effect`, which turns a panic into the effect's ordinary failure. A panic of the bulk lane closes its link.
   A panic of the record log's thread ends the process, as one under the state's lock does, since only a start reads the log again.
-- **Tests:** `an_effect_whose_worker_panics_yields_one_failure`, and the script of this name.
+- **Tests:** `an_effect_whose_worker_panics_yields_one_failure`, the script of this name, and `thread_limit_blocks_pin_until_restart`.
 - **Cost:** None.
