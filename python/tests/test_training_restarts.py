@@ -1,17 +1,24 @@
 """What a `PushCallback` does with the checkpoints and the files of earlier runs."""
 
 import os
+import shutil
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
+import peft
 import pytest
+import torch
+import transformers
+from safetensors.torch import load_file
 
 import mergemesh
 import test_training
 from mergemesh._push_target import PushTarget
 from mergemesh.trainer import PushCallback, _link_or_copy
 from product import REPOSITORY_ROOT, wait_until
+from small_models import perturb_parameters
 from test_training import (
     assert_pool_has,
     create_adapter,
@@ -174,3 +181,110 @@ def test_the_cache_keeps_an_old_parent_that_is_in_use(client, pool):
     os.utime(paths[0], (1000, 1000))
     fetch_parent(digests[1])
     assert not paths[0].exists()
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+@pytest.mark.parametrize("save_strategy", ["steps", "epoch"])
+@pytest.mark.parametrize("removal", ["retract", "rollback"])
+def test_a_step_beyond_max_steps_does_not_undo_a_removal(
+    removal, save_strategy, is_confirmed, client, pool
+):
+    # The 4 steps end inside the second epoch.
+    def run_job(checkpoint):
+        callback = PushCallback(pool, "run", client=client)
+        options = {"save_strategy": save_strategy, "save_total_limit": 1}
+        trainer = create_trainer(load_model(), callback, lr_scheduler_type="constant", **options)
+        trainer.train_dataset *= 3 * trainer.args.train_batch_size
+        trainer.train(checkpoint)
+
+    client.pin(pool, "empty")
+    run_job(None)
+    if not is_confirmed:
+        Path("run/checkpoint-4/mergemesh_pushed.txt").unlink()
+    contribution_id = get_last_entry(client, pool).contribution_id
+    getattr(client, removal)(pool, "empty" if removal == "rollback" else contribution_id)
+    for _ in range(2):
+        with nullcontext() if is_confirmed else pytest.raises(mergemesh.ConflictError):
+            run_job(True)
+        assert not {entry.state for entry in client.list_contributions(pool)} & {"live", "pending"}
+
+
+def test_a_repetition_of_the_last_steps_does_not_undo_a_rollback(client, pool):
+    client.pin(pool, "empty")
+    run_epochs(client, pool)
+    client.rollback(pool, "empty", wait="fleet")
+    with pytest.raises(mergemesh.ConflictError, match="could undo its removal"):
+        run_epochs(client, pool, checkpoint="run/checkpoint-2")
+    assert not {entry.state for entry in client.list_contributions(pool)} & {"live", "pending"}
+
+
+def create_renamed_pool(client, pool, model_type):
+    """The stored names of some of the base's tensors are not those of the loaded model."""
+    sizes = {"vocab_size": 64, "hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
+    sizes |= {"num_attention_heads": 2, "num_key_value_heads": 2}
+    config = transformers.AutoConfig.for_model(model_type, **sizes)
+    transformers.AutoModelForCausalLM.from_config(config).save_pretrained("renamed")
+    return client.create_pool(f"{pool}-b", "renamed", strategy="task_arithmetic").pool
+
+
+@pytest.mark.parametrize("model_type", ["mixtral", "gpt_neox"])
+def test_a_restart_refuses_weights_that_the_trainer_has_not_restored(model_type, client, pool):
+    pool = create_renamed_pool(client, pool, model_type)
+    run_epochs(client, pool, load_model("renamed"), num_train_epochs=2)
+    checkpoint = shutil.move("run/checkpoint-2", "moved")
+    with pytest.raises(mergemesh.InvalidInputError, match=r"has not restored \d+ tensors of moved"):
+        run_epochs(client, pool, load_model("renamed"), checkpoint)
+    pushed = run_epochs(client, pool, load_model(checkpoint), checkpoint).results[4]
+    actual = load_file(client.pull(pool, "out.safetensors", includes=pushed.contribution_id).path)
+    expected = load_file("run/checkpoint-4/model.safetensors")
+    torch.testing.assert_close(actual, expected, rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_restart_verifies_the_saved_modules_of_an_adapter(is_restored, client, pool, monkeypatch):
+    def create_model():
+        return create_adapter(modules_to_save=["lm_head"], use_dora=True)
+
+    run_epochs(client, pool, create_model(), num_train_epochs=2)
+    if not is_restored:
+        monkeypatch.setattr(transformers.Trainer, "_load_from_checkpoint", lambda *_: None)
+    refusal = pytest.raises(mergemesh.InvalidInputError, match="has not restored 2 tensors")
+    with nullcontext() if is_restored else refusal:
+        run_epochs(client, pool, create_model(), "run/checkpoint-2")
+
+
+@pytest.mark.parametrize("first_source", ["start", "base"])
+def test_the_base_of_a_later_round_is_no_parent_of_an_earlier_model(first_source, client, pool):
+    client.pull(pool, "start")
+    run_epochs(client, pool, load_model(first_source), options={"parent": "base"})
+    push_other_delta(client, pool)
+    next_pool = client.fork_pool(pool, f"{pool}-next", fold=True, wait="fleet").pool
+    for source in "run/checkpoint-4", "base":
+        with pytest.raises(mergemesh.InvalidInputError, match="do not confirm its parent"):
+            run_epochs(client, next_pool, load_model(source), options={"parent": "base"})
+    assert client.list_contributions(next_pool) == []
+
+    # The mark of the folded version names the new base.
+    model = perturb_parameters(load_model("start"))
+    callback = run_epochs(client, next_pool, model, options={"parent": "base"})
+    assert_pool_has(client, next_pool, callback.results[4], model)
+
+    # A Hub load has no mark, and gets that of the base in its first run.
+    model = load_model("start")
+    del model.config._mergemesh_version
+    for _ in range(2):
+        callback = run_epochs(client, next_pool, model, options={"parent": "base"})
+    assert_pool_has(client, next_pool, callback.results[4], model)
+
+
+@pytest.mark.filterwarnings("ignore:Setting `save_embedding_layers`")
+@pytest.mark.parametrize("module_name", ["embed_tokens", "lm_head"])
+def test_an_adapted_embedding_of_the_pulled_base_needs_no_parent(module_name, client, pool):
+    client.pull(pool, "start")
+    config = peft.LoraConfig(r=2, target_modules=["q_proj", module_name])
+    run_epochs(client, pool, peft.get_peft_model(load_model("start"), config), num_train_epochs=2)
+    client.pull(pool, "start")
+    model = peft.get_peft_model(load_model("start"), config)
+    callback = run_epochs(client, pool, model, "run/checkpoint-2")
+    model = peft.PeftModel.from_pretrained(load_model(), "run/checkpoint-4")
+    assert_pool_has(client, pool, callback.results[4], model)

@@ -86,6 +86,9 @@ class ModelWeights:
         """Return whether another rank may have values that rank 0 lacks."""
         return self._local.has_shards or bool(self._remote)
 
+    def has_readable_tensors(self) -> bool:
+        return bool(self._local.loaded_tensors)
+
     def _compare_group(
         self, model: Any, tensors: Mapping[str, Any], path: Path, equal_values: Iterable[Any] = ()
     ) -> WeightMatch:

@@ -10,7 +10,13 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from mergemesh._errors import InvalidInputError, MergemeshError, UnavailableError
+from mergemesh._errors import (
+    InvalidInputError,
+    MergemeshError,
+    NotFoundError,
+    UnavailableError,
+    VersionGoneError,
+)
 from mergemesh._model_weights import ModelWeights, WeightMatch
 from mergemesh._peft import get_base_model
 from mergemesh._pretrained import (
@@ -59,8 +65,12 @@ def _create_refusal(cause: str, start: StartModel, target: PushTarget) -> Invali
     state = "the pool's base" if start.is_base else f"now version {start.set_digest}"
     message = (
         f"{cause}. Parent {target.parent or BASE_NAME} is {state}. Pass as parent the whole digest "
-        f"of the version that the first training started from, or {BASE_NAME!r}"
+        "of the version that the first training started from"
     )
+    if target.parent == BASE_NAME and start.path is not None:
+        message += f". That of the pool's base is {start.set_digest}"
+    elif not start.is_declared:
+        message += f", or {BASE_NAME!r}"
     return InvalidInputError("invalid_parameter", message)
 
 
@@ -168,6 +178,23 @@ def check_rank_versions(
     raise InvalidInputError("invalid_parameter", message)
 
 
+def _is_mark_of_start(mark: str | None, start: StartModel, target: PushTarget) -> bool | None:
+    """Return `None` without a `mark` of the pool or an ancestor. A base has several digests."""
+    try:
+        return None if mark is None else target.fetch_start(mark).set_digest == start.set_digest
+    except NotFoundError as error:
+        # The pool's base may have the mark of an unrelated pool's version.
+        return False if isinstance(error, VersionGoneError) else None
+    except MergemeshError:
+        return False
+
+
+def _is_later_base(start: StartModel, target: PushTarget) -> bool:
+    with suppress(MergemeshError):
+        return start.is_base and start.path is not None and target.fetch_bases().has_earlier_base()
+    return False
+
+
 def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget) -> WeightMatch:
     """Fail unless a new run's `weights` are those of `start`, or were trained from it."""
     matches, model = weights.compare_ranks(start.path), weights.loaded_model
@@ -178,7 +205,12 @@ def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget)
     is_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and start.set_digest.startswith(name)
     if is_digest or mark == start.set_digest:
         return match
-    if not start.is_declared or (mark is not None and target.has_version(mark) is not False):
+    is_confirmed = start.is_declared and _is_mark_of_start(mark, start, target)
+    if is_confirmed is None:
+        # `base` names another model in each round, and differing weights may be of an earlier one.
+        has_other_weights = match == WeightMatch.NONE and weights.has_readable_tensors()
+        is_confirmed = not (has_other_weights and _is_later_base(start, target))
+    if not is_confirmed:
         cause = (
             "the model's weights do not confirm its parent, and its config names "
             f"{f'version {mark}' if mark else 'no version'}"

@@ -62,6 +62,15 @@ def create_rank_report(model: Any) -> RankReport:
     return RankReport(get_loaded_version(loaded_model), weights)
 
 
+def _has_adapted_embedding(model: Any) -> bool:
+    """Return whether PEFT saves the frozen weight of the embedding or the head with the factors."""
+    for method_name in "get_input_embeddings", "get_output_embeddings":
+        with suppress(AttributeError, NotImplementedError):
+            if hasattr(getattr(model, method_name)(), "base_layer"):
+                return True
+    return False
+
+
 class StartFinder:
     """Each `find_` method returns the start and its model, or `None` if `push` gets no parent."""
 
@@ -111,7 +120,7 @@ class StartFinder:
             return parent
         # LoRA factors need no parent, and so no download of the base.
         names = (name for name, it in self._model.named_parameters() if it.requires_grad)
-        if is_loaded or all(map(is_factor, names)):
+        if is_loaded or (all(map(is_factor, names)) and not _has_adapted_embedding(model)):
             self.is_verified = not is_loaded
             return None
         return find_equal_base(self._weights, target)

@@ -36,6 +36,7 @@ from mergemesh._ranks import reduce_on_rank_0
 from mergemesh._rescaling import check_saved_scales
 from mergemesh._results import PushResult
 from mergemesh._resumed_push import START_TIME_STATE_KEY, RunId
+from mergemesh._resumed_weights import check_restored_weights, find_resumed_checkpoint
 from mergemesh._run_directory import RunDirectory, delete_unused_directories
 from mergemesh._run_start import (
     START_STATE_KEY,
@@ -122,6 +123,11 @@ def _list_save_times(args: TrainingArguments) -> dict[int, int]:
     return save_times
 
 
+def _is_excess_step(state: TrainerState) -> bool:
+    """A finished run that is resumed makes one more step, if `max_steps` ends inside an epoch."""
+    return bool(state.global_step > state.max_steps)
+
+
 class PushCallback(TrainerCallback):  # type: ignore[misc]
     """Pushes each saved checkpoint to the team's `slot` of `pool`, from rank 0 in the background.
 
@@ -172,6 +178,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._initial_save_times: dict[int, int] = {}
         self._last_step: int | None = None
         self._run_id: RunId | None = None
+        self._initial_step = 0
         self._resumed_run: tuple[RunId, int] | None = None
         """The run that has saved the resumed checkpoint, and that checkpoint's step."""
         # Workers of a distributed run pickle their callbacks, which an executor does not allow.
@@ -265,6 +272,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         )
         if is_resumed := state.global_step > 0:
             self._start, parent = finder.find_resumed_start(self._states, self._key)
+            checkpoint = find_resumed_checkpoint(Path(args.output_dir), state.global_step)
+            check_restored_weights(model, [it.weights for it in reports], checkpoint)
         else:
             self._start, parent = finder.find_new_start()
         self._is_start_verified = finder.is_verified
@@ -278,8 +287,11 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             # Each save checks the other tensors.
             self._check_base_version(_list_trained_base_names(adapted_model))
         # The `Trainer` does not restore the config, whose mark may be that of a later pull.
-        resumed_digest = self._start.get_digest(finder.bases) if is_resumed else None
-        if mark := self._find_parent_digest() or resumed_digest:
+        # In a later round, trained weights need the mark of the base for their next run.
+        is_later_round = finder.bases is not None and finder.bases.has_earlier_base()
+        needs_mark = is_resumed or (is_later_round and self._start.is_confirmed)
+        start_digest = self._start.get_digest(finder.bases) if needs_mark else None
+        if mark := self._find_parent_digest() or start_digest:
             set_version_mark(find_loaded_model(model), mark)
         elif is_resumed:
             delete_version_mark(find_loaded_model(model))
@@ -292,13 +304,16 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             return self._start.set_digest
         return min(list_parent_digests(self._states), default=None)
 
-    def _record_start_time(self, step: int) -> None:
+    def _record_start_time(self, state: TrainerState) -> None:
         start_times = self._states.setdefault(START_TIME_STATE_KEY, {})
-        self._resumed_run = None
+        self._resumed_run, step = None, state.global_step
         if step > 0 and self._key in start_times:
             self._resumed_run = RunId(self._key, start_times[self._key]), step
         self._run_id = RunId(self._key, time.time_ns() // 1_000_000)
         start_times[self._key] = self._run_id.start_time_ms
+        if step >= state.max_steps:
+            # No later run may push a checkpoint of this one, whose steps all exceed `max_steps`.
+            del start_times[self._key]
 
     def _check_resumed_push(self, model: Any) -> None:
         adapted_model = find_adapted_model(model)
@@ -355,8 +370,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             path,
             run_directory,
             checkpoint=not is_adapter,
-            # An earlier push of a resumed checkpoint may have been saved, and removed since.
-            no_reactivate=is_resumed and not self._options["stage"],
+            # An earlier run may have pushed equal tensors, which were removed since.
+            no_reactivate=self._initial_step > 0 and not self._options["stage"],
         )
         push.add_done_callback(lambda _: shutil.rmtree(snapshot, ignore_errors=True))
         self._pushes[step] = push
@@ -381,7 +396,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._states = states
         with convert_save_errors():
             self._prepare_run(args, state, model, reports)
-        self._record_start_time(state.global_step)
+        self._initial_step = state.global_step
+        self._record_start_time(state)
         return get_version_mark(find_loaded_model(model))
 
     def on_train_begin(
@@ -398,10 +414,19 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         elif state.is_world_process_zero:
             begin_run([])
 
+    def on_step_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
+    ) -> None:
+        # `save_total_limit` would delete the last checkpoint, whose push may be unconfirmed.
+        if _is_excess_step(state):
+            control.should_save = False
+
+    on_epoch_end = on_step_end
+
     def on_save(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **kwargs: Any
     ) -> None:
-        if state.is_world_process_zero:
+        if state.is_world_process_zero and not _is_excess_step(state):
             self._submit_push(args, state.global_step, kwargs["model"], is_current=True)
 
     def on_train_end(
@@ -412,7 +437,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         # `enable_jit_checkpoint` saves a checkpoint without calling `on_save`.
         new_saves = _list_save_times(args).items() - self._initial_save_times.items()
         step = max((step for step, _ in new_saves), default=None)
-        if step is not None and (self._last_step is None or step > self._last_step):
+        if step is not None and (self._last_step or 0) < step <= state.max_steps:
             is_current = step == state.global_step and not args.load_best_model_at_end
             self._submit_push(args, step, kwargs["model"], is_current)
         run_id = self._run_id
