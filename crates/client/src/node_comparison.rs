@@ -3,7 +3,7 @@
 
 use std::{
     collections::HashSet,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
@@ -35,7 +35,8 @@ struct OwnVersion {
     set_digest: Hash,
     sequence: u64,
     ids: HashSet<Hash>,
-    retracted: Vec<Hash>,
+    /// Those of all events, which the reader remembers.
+    retracted: HashSet<Hash>,
 }
 
 /// A write that another node serves.
@@ -44,6 +45,8 @@ enum LaterWrite {
     ChannelEvent(VersionEvent),
     /// The removal of this contribution from `latest`.
     Removal(Hash),
+    /// The retraction of this contribution in the pool's base.
+    BaseRetraction(Hash),
 }
 
 impl OwnVersion {
@@ -56,6 +59,7 @@ impl OwnVersion {
                         && event.retracted.iter().any(|id| !self.retracted.contains(id))
             }
             LaterWrite::Removal(id) => self.ids.contains(id),
+            LaterWrite::BaseRetraction(id) => !self.retracted.contains(id),
         }
     }
 }
@@ -70,7 +74,13 @@ pub(crate) struct NodeComparison {
 impl NodeComparison {
     pub fn start(client: Client, pool: PoolAddress, parameters: EventParameters) -> Self {
         let (own_version, (sender, later_writes)) = (Arc::default(), mpsc::channel(1));
-        let comparer = Comparer { client, pool, parameters, own_version: Arc::clone(&own_version) };
+        let comparer = Comparer {
+            client,
+            pool,
+            parameters,
+            own_version: Arc::clone(&own_version),
+            has_ancestors: OnceLock::new(),
+        };
         let _task = AbortOnDropHandle::new(tokio::spawn(comparer.compare_nodes(sender)));
         Self { own_version, later_writes, _task }
     }
@@ -84,7 +94,7 @@ impl NodeComparison {
         own.ids.extend(&event.added);
         event.removed.iter().for_each(|id| _ = own.ids.remove(id));
         (own.node_id, own.set_digest, own.sequence) = (node_id, event.set_digest, event.sequence);
-        own.retracted.clone_from(&event.retracted);
+        own.retracted.extend(&event.retracted);
     }
 
     /// Returns the index of a URL that has a write which the last event lacks.
@@ -108,6 +118,8 @@ struct Comparer {
     pool: PoolAddress,
     parameters: EventParameters,
     own_version: Arc<Mutex<OwnVersion>>,
+    /// Only the base of a pool with ancestors has contributions.
+    has_ancestors: OnceLock<bool>,
 }
 
 impl Comparer {
@@ -137,7 +149,10 @@ impl Comparer {
     async fn find_later_write(&self, own_node: &Client, node: &Client) -> Option<LaterWrite> {
         let (pool, is_channel) = (&self.pool, self.parameters.channel.is_some());
         // This saves the whole set, which an event has.
-        if !is_channel && node.get_version(pool).await.ok()?.set_digest == self.get_own_digest() {
+        if !is_channel
+            && node.get_version(pool).await.ok()?.set_digest == self.get_own_digest()
+            && !self.has_later_base_retraction(node).await?
+        {
             return None;
         }
         let own_node_id = self.own_version.lock().node_id;
@@ -150,6 +165,9 @@ impl Comparer {
         if is_channel {
             let write = LaterWrite::ChannelEvent(event);
             return self.own_version.lock().lacks_write(&write).then_some(write);
+        }
+        if let Some(write) = self.find_base_retraction(&event.retracted) {
+            return Some(write);
         }
         let missing_ids = &self.own_version.lock().ids - &HashSet::from_iter(event.added);
         let source = VersionSource { node_id, set_digest: event.set_digest };
@@ -175,6 +193,21 @@ impl Comparer {
             }
         }
         None
+    }
+
+    fn find_base_retraction(&self, retracted: &[Hash]) -> Option<LaterWrite> {
+        let own = self.own_version.lock();
+        retracted.iter().copied().map(LaterWrite::BaseRetraction).find(|it| own.lacks_write(it))
+    }
+
+    /// Such a retraction changes no set digest. A failed request gives `None`.
+    async fn has_later_base_retraction(&self, node: &Client) -> Option<bool> {
+        if self.has_ancestors.get() == Some(&false) {
+            return Some(false);
+        }
+        let summary = node.get_pool(&self.pool).await.ok()?;
+        self.has_ancestors.get_or_init(|| !summary.ancestors.is_empty());
+        Some(self.find_base_retraction(&summary.base_retracted).is_some())
     }
 
     fn get_own_digest(&self) -> Hash {

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::{
     followed_pool::{FollowedPool, RETRY_DELAY},
-    pull::removals::SetChange,
+    pull::{progress_log::ProgressLog, removals::SetChange},
     shell::{format_id_variable, run_shell},
 };
 use crate::{
@@ -82,7 +82,7 @@ async fn print_versions(
     // The removals that earlier streams have printed. One node's own order needs no check.
     let mut removals = Removals::new();
     // Those of the printed set that any node has reported.
-    let mut retracted = BTreeSet::new();
+    let (mut retracted, mut retraction_log) = (BTreeSet::new(), ProgressLog::default());
     loop {
         let (node, mut stream_removals) = (client.restrict_to_preferred_node(), HashMap::new());
         // The differences add up to the set of this stream's node.
@@ -90,6 +90,8 @@ async fn print_versions(
         while let Ok(Some(mut event)) = subscriber.receive_event().await {
             ids.extend(&event.added);
             event.removed.iter().for_each(|id| _ = ids.remove(id));
+            retraction_log.add_retractions(&event.retracted, &ids)?;
+            event.retracted = retraction_log.list_retracted(&ids);
             // A channel's sequence is the same on every node, so a lagging one is recognized.
             let is_outdated =
                 |(_, sequence)| parameters.channel.is_some() && event.sequence < sequence;
@@ -129,9 +131,7 @@ async fn print_versions(
             rebase_event(&mut event, &ids, &mut printed_ids);
             event.added.iter().for_each(|id| _ = removals.remove(&(*id).into()));
             let changes = format!("+{} -{}", event.added.len(), event.removed.len());
-            retracted.retain(|id| ids.contains(id));
-            retracted.extend(event.retracted);
-            event.retracted = retracted.iter().copied().collect();
+            retracted = event.retracted.iter().copied().collect();
             let mut row = vec![event.set_digest.to_string(), changes];
             if !retracted.is_empty() {
                 row.push(format!("since retracted: {}", join_values(&event.retracted, ",")));

@@ -1144,3 +1144,91 @@ fn accepts_a_lockfile_with_whole_numbers_without_a_fraction() {
     write_lambda("2");
     assert_command_fails(&mut cluster.build_command(pull), "has recipe");
 }
+
+#[test]
+fn prints_no_result_whose_output_was_replaced_before_its_command() {
+    let cluster = TestCluster::start_with_pool();
+    cluster.run_json("pull chat --output other.safetensors");
+    let id = cluster.push_as_team("red", 2.0, "");
+    let first_digest = cluster.run_json("promote chat live")["set_digest"].clone();
+    cluster.run_json(&format!("retract chat {id} --wait fleet"));
+    // The request for the retracted ids is between the update and the command.
+    let [other_path, path] =
+        ["other", "out"].map(|it| cluster.get_path(&format!("{it}.safetensors")));
+    let url = start_proxy(cluster.get_url(0), move |request| {
+        if request.contains("/manifest") && path.exists() && other_path.exists() {
+            fs::rename(&other_path, &path).unwrap();
+        }
+        None
+    });
+    let arguments =
+        format!("pull chat --follow --version live --output out.safetensors --url {url} --exec");
+    let mut follower = Follower::start(cluster.build_command(&arguments).arg("echo >>commands"));
+    assert_eq!(follower.read_update().unwrap()["set_digest"], first_digest);
+    wait_until_equal(|| cluster.get_path("commands").exists(), true);
+    assert!(!cluster.get_path("other.safetensors").exists());
+    cluster.push_as_team("blue", 4.0, "");
+    let second_digest = cluster.run_json("promote chat live")["set_digest"].clone();
+    assert_eq!(follower.read_update().unwrap()["set_digest"], second_digest);
+}
+
+#[test]
+fn reports_a_retraction_that_the_node_of_a_later_move_lacks() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| {
+        let id = side.push_as_team("red", 2.0, "");
+        side.run_json("promote chat live");
+        id
+    });
+    first.run_json(&format!("retract chat {id} --wait fleet"));
+    let pull = "pull chat --follow --version live --output served";
+    let start_reader = |command: &str| {
+        let arguments = format!("{command} --url {},{}", first.get_url(0), second.get_url(0));
+        Follower::start(&mut first.build_command(&arguments))
+    };
+    let mut readers = [pull, "watch chat --channel live"].map(start_reader);
+    for reader in &mut readers {
+        assert_eq!(reader.read_update().unwrap()["retracted"], json!([id]));
+    }
+    first.kill_node(0);
+    // The channel moves to a version with the contribution, to one without it, and back.
+    second.push_as_team("blue", 4.0, "");
+    for (command, expected) in
+        [(None, json!([id])), (Some("deactivate"), json!([])), (Some("activate"), json!([id]))]
+    {
+        if let Some(command) = command {
+            second.run_json(&format!("{command} chat {id} --wait fleet"));
+        }
+        let set_digest = second.run_json("promote chat live")["set_digest"].clone();
+        for reader in &mut readers {
+            let update = reader.read_update().unwrap();
+            assert_eq!(update["set_digest"], set_digest);
+            assert_eq!(update.get("retracted").unwrap_or(&json!([])), &expected);
+        }
+    }
+    drop(readers);
+    assert_eq!(start_reader(pull).read_update().unwrap()["retracted"], json!([id]));
+}
+
+#[test]
+fn leaves_a_node_that_lacks_a_retraction_in_the_base() {
+    let [first, second] = start_two_sides();
+    let [id, _] = [&first, &second].map(|side| {
+        let id = side.push_as_team("red", 2.0, "");
+        side.run_json("pool fork chat next --fold --wait fleet");
+        id
+    });
+    let urls = format!("{},{}", first.get_url(0), second.get_url(0));
+    let readers = ["pull next --follow --output served", "watch next"].map(|command| {
+        let log_path = first.get_path(&format!("log-{}", command.len()));
+        let mut command = first.build_command(&format!("{command} --url {urls} --json"));
+        let process =
+            Process(command.stdout(fs::File::create(&log_path).unwrap()).spawn().unwrap());
+        wait_until_equal(|| fs::read(&log_path).unwrap().is_empty(), false);
+        (process, log_path)
+    });
+    second.run_json(&format!("retract chat {id} --wait fleet"));
+    for (_process, log_path) in &readers {
+        wait_until_equal(|| fs::read_to_string(log_path).unwrap().contains(&id), true);
+    }
+}

@@ -45,6 +45,7 @@ impl FollowedOutput for Pull<'_> {
         &mut self,
         set_digest: Hash,
         current: Option<&DownloadedModel>,
+        _retracted: &[Hash],
         check: impl FnOnce() -> Result<()>,
     ) -> Result<DownloadedModel> {
         let version = VersionParameters::for_digest(set_digest);
@@ -54,6 +55,7 @@ impl FollowedOutput for Pull<'_> {
     async fn pull_latest(
         &mut self,
         current: Option<&DownloadedModel>,
+        _retracted: &[Hash],
         log: &mut ProgressLog,
     ) -> Result<DownloadedModel> {
         self.pull_latest_file(self.find_known_file(current), log).await
@@ -74,8 +76,12 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
     let mut old_file = None;
     loop {
         follower.fetch_retracted(&model).await?;
-        let (value, rows) = follower.output.describe_result(&model, &follower.retracted);
-        output.print_result(&value, rows)?;
+        let mut result = Some(follower.output.describe_result(&model, &follower.retracted));
+        let mut print_result_once =
+            || result.take().map_or(Ok(()), |(value, rows)| output.print_result(&value, rows));
+        if arguments.exec.is_none() {
+            print_result_once()?;
+        }
         let (path, mut next_model) = (follower.output.target.find_model_path(), None);
         let mut delay = MIN_COMMAND_DELAY;
         while let Some(command) = arguments.exec.as_ref().filter(|_| next_model.is_none()) {
@@ -84,6 +90,8 @@ async fn run_updates(client: &Client, arguments: PullArguments, output: Output) 
                 next_model = Some(follower.repeat_update().await?);
                 break;
             };
+            // A reader of the result relies on the lock, and on one command for each result.
+            print_result_once()?;
             if run_shell_command(command, &model, &follower.retracted, &path, lock, output).await? {
                 break;
             }

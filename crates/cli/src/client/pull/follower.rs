@@ -1,12 +1,17 @@
 //! Decides when, and to which version, a follower updates its output.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeSet, HashSet},
+    mem,
+};
 
 use anyhow::{Result, ensure};
 use mergemesh_api::{
     ApiError, ErrorCode, EventParameters, PoolAddress, VersionEvent, VersionSelector,
 };
-use mergemesh_client::{Client, ClientError, DownloadedModel, VersionSubscriber, is_transient};
+use mergemesh_client::{
+    Client, ClientError, DownloadedModel, RETRACTION_SEQUENCE, VersionSubscriber, is_transient,
+};
 use mergemesh_types::Hash;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,13 +22,15 @@ use crate::{
     process::{listen_for_termination, wait_until_stdout_closes},
 };
 
-/// Files or tensors, which change from one verified version to another. `current` is the last result.
+/// Files or tensors, which change from one verified version to another. `current` is the last result,
+/// and `retracted` has the next version's retractions that any node has reported.
 pub(super) trait FollowedOutput {
     /// `check` runs after the download, and its error leaves the output as it is.
     async fn pull_digest(
         &mut self,
         set_digest: Hash,
         current: Option<&DownloadedModel>,
+        retracted: &[Hash],
         check: impl FnOnce() -> Result<()>,
     ) -> Result<DownloadedModel>;
 
@@ -31,6 +38,7 @@ pub(super) trait FollowedOutput {
     async fn pull_latest(
         &mut self,
         current: Option<&DownloadedModel>,
+        retracted: &[Hash],
         log: &mut ProgressLog,
     ) -> Result<DownloadedModel>;
 }
@@ -44,7 +52,7 @@ pub(super) struct Follower<'a, O> {
     subscriber: VersionSubscriber,
     /// The model in the output.
     current: Option<DownloadedModel>,
-    /// Has the removals, and the channel's latest move that is known to have selected the output's model.
+    /// Has the removals, the retractions, and the channel's latest move that is known to have selected the output's model.
     log: ProgressLog,
     /// The contributions of `current` that any node has reported as retracted.
     pub retracted: BTreeSet<Hash>,
@@ -174,7 +182,9 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
     pub async fn fetch_retracted(&mut self, model: &DownloadedModel) -> Result<()> {
         let request = async || list_retracted(self.client, &self.pool.address, model).await;
         self.retracted.extend(self.pool.retry_request(request).await?);
-        Ok(())
+        // Only an event tells which of them are in the base.
+        let removals = self.retracted.iter().map(|id| ((*id).into(), RETRACTION_SEQUENCE));
+        self.log.add_removals(removals.collect())
     }
 
     pub async fn wait_for_update(&mut self) -> Result<DownloadedModel> {
@@ -210,11 +220,13 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
         }
     }
 
-    /// Returns `None` if the stream ends, or another node should be asked.
+    /// Returns `None` if the stream ends, or another node should be asked. The event also lists the
+    /// retractions that only other nodes have reported.
     async fn read_stream(&mut self) -> Result<Option<VersionEvent>> {
         let current_digest = self.current.as_ref().map(|model| model.set_digest);
         let key = self.channel.as_deref().map(format_channel_key);
-        let mut late_event = None;
+        // The events of `latest` list only retractions in the base, so they need no `ids`.
+        let (mut late_event, mut ids) = (None, HashSet::new());
         loop {
             // A late event counts once the log is deleted, and its node may send no other.
             let (event, is_repeated) = tokio::select! {
@@ -222,16 +234,17 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
                 event = self.subscriber.receive_event() => (event?, false),
                 () = tokio::time::sleep(RETRY_DELAY), if late_event.is_some() => (late_event, true),
             };
-            let Some(event) = event else { return Ok(None) };
-            // A channel's sequence is the same on every node, so a lagging one is recognized.
-            let is_late = |log: &ProgressLog| {
-                key.as_ref().and_then(|key| log.get_sequence(key)) > Some(event.sequence)
-            };
-            if is_late(&self.log) {
-                self.log.reload_entries()?;
+            let Some(mut event) = event else { return Ok(None) };
+            if key.is_some() {
+                ids.extend(&event.added);
+                event.removed.iter().for_each(|id| _ = ids.remove(id));
             }
+            self.log.reload_entries()?;
+            self.log.add_retractions(&event.retracted, &ids)?;
+            let reported = mem::replace(&mut event.retracted, self.log.list_retracted(&ids));
+            // A channel's sequence is the same on every node, so a lagging one is recognized.
             late_event = None;
-            if is_late(&self.log) {
+            if key.as_ref().and_then(|key| self.log.get_sequence(key)) > Some(event.sequence) {
                 if !is_repeated {
                     print_warning(&describe_late_move(&self.log, event.sequence));
                 }
@@ -240,7 +253,8 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
                     self.client.prefer_next_node();
                     return Ok(None);
                 }
-                late_event = Some(event);
+                // Its repetition must not log the retractions of a deleted log again.
+                late_event = Some(VersionEvent { retracted: reported, ..event });
             } else if Some(event.set_digest) != current_digest || self.has_new_retraction(&event) {
                 return Ok(Some(event));
             } else if let Some(key) = &key {
@@ -271,9 +285,11 @@ impl<'a, O: FollowedOutput> Follower<'a, O> {
             let current = self.current.as_ref();
             let result = if let Some(channel) = &self.channel {
                 let record_move = || record_move(&mut self.log, channel, event.sequence);
-                self.output.pull_digest(event.set_digest, current, record_move).await
+                self.output
+                    .pull_digest(event.set_digest, current, &event.retracted, record_move)
+                    .await
             } else {
-                self.output.pull_latest(current, &mut self.log).await
+                self.output.pull_latest(current, &event.retracted, &mut self.log).await
             };
             let model = match result {
                 // This drops the lock, since there may be no next event.

@@ -5,7 +5,7 @@ mod follow;
 mod follower;
 mod output_ids;
 mod pool_files;
-mod progress_log;
+pub(super) mod progress_log;
 pub(super) mod removals;
 pub(crate) mod stale_files;
 pub(super) mod tensors;

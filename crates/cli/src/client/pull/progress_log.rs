@@ -3,16 +3,20 @@
 //! The first line names the pool. Each other one has a key and a sequence, of which the highest counts.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
-use mergemesh_client::{Removals, replace_file};
+use mergemesh_client::{RETRACTION_SEQUENCE, Removals, replace_file};
+use mergemesh_types::Hash;
 
 use super::update::get_sidecar_path;
+
+/// Precedes the id of a retracted contribution in the pool's base, which every version has.
+const BASE_KEY_PREFIX: &str = "base:";
 
 /// The default is only in memory, for an output that ends with the process.
 #[derive(Default)]
@@ -80,6 +84,30 @@ impl ProgressLog {
     pub fn add_removals(&mut self, removals: Removals) -> Result<()> {
         let entries = removals.into_iter().map(|(id, sequence)| (id.to_string(), sequence));
         self.raise_sequences(entries.collect())
+    }
+
+    /// Logs the ids `retracted` of a version with the contributions `ids`. The others are in the base.
+    pub fn add_retractions(&mut self, retracted: &[Hash], ids: &HashSet<Hash>) -> Result<()> {
+        let format_key = |id: &Hash| match ids.contains(id) {
+            true => id.to_string(),
+            false => format!("{BASE_KEY_PREFIX}{id}"),
+        };
+        self.raise_sequences(Vec::from_iter(
+            retracted.iter().map(|id| (format_key(id), RETRACTION_SEQUENCE)),
+        ))
+    }
+
+    /// Lists the logged retractions in the base and among `ids`, in ascending order.
+    pub fn list_retracted(&self, ids: &HashSet<Hash>) -> Vec<Hash> {
+        let parse_key = |key: &str| match key.strip_prefix(BASE_KEY_PREFIX) {
+            Some(id) => id.parse().ok(),
+            None => key.parse().ok().filter(|id| ids.contains(id)),
+        };
+        let entries = self.sequences.iter().filter(|(_, it)| **it == RETRACTION_SEQUENCE);
+        let mut retracted = Vec::from_iter(entries.filter_map(|(key, _)| parse_key(key)));
+        retracted.sort_unstable();
+        retracted.dedup();
+        retracted
     }
 
     pub fn get_sequence(&self, key: &str) -> Option<u64> {

@@ -183,22 +183,26 @@ impl FollowedOutput for TensorOutput<'_> {
         &mut self,
         set_digest: Hash,
         current: Option<&DownloadedModel>,
+        retracted: &[Hash],
         check: impl FnOnce() -> Result<()>,
     ) -> Result<DownloadedModel> {
-        let update = self.stage_version(set_digest, current).await?;
+        let (update, mut all_retracted) = self.stage_version(set_digest, current).await?;
+        all_retracted.extend(retracted);
         check()?;
-        self.switch_version(update, current.is_none())
+        self.switch_version((update, all_retracted), current.is_none())
     }
 
     async fn pull_latest(
         &mut self,
         current: Option<&DownloadedModel>,
+        retracted: &[Hash],
         log: &mut ProgressLog,
     ) -> Result<DownloadedModel> {
         let latest = LatestVersion::fetch(self.client, self.pool).await?;
         let removals = latest.check_removals(&self.ids, log).await?;
-        let model =
-            self.pull_digest(latest.source.set_digest, current, || log.add_removals(removals));
+        let model = self.pull_digest(latest.source.set_digest, current, retracted, || {
+            log.add_removals(removals)
+        });
         let model = model.await?;
         self.ids = latest.ids;
         Ok(model)
