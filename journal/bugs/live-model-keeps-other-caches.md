@@ -6,4 +6,7 @@
 - **Fix.** So does a new value of an attribute that the bytecode of `forward`, or of a method that it names, assigns. A reset after any changed attribute was rejected, since it would undo a server's own settings.
 - **Cost.** A counter that `forward` keeps starts again at each update.
 - **Test.** `test_a_module_with_a_cache_equals_a_fresh_load` in `python/tests/test_derived_state.py`.
-- **Open.** Outside transformers, a cache from before `follow_model` looks like a constant, which is an expected failure there. A cache that is filled in place without a flag is not seen either.
+- **A cache from before `follow_model`.** Outside transformers, the source tells it from a constant: `forward` stores and reads it, and the constructor leaves it unset. A server may have set that value, so the model is refused,
+  unless an earlier follower saw it unset. A container that `forward` has extended is restored without a flag too. The test is `test_refuses_a_cache_from_before_the_first_follower`.
+- **Open.** A tensor that is filled in place without a flag looks like a preallocated key-value cache, and restoring it would need a copy of each. `UnflaggedBuffer` is expected to fail.
+  An earlier cache is not found without the source, or if the constructor computes the same attribute.

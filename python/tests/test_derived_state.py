@@ -297,6 +297,67 @@ class CachedMethod(CachingLayer):
         return self.weight * 2
 
 
+def compute_matrix(layer):
+    return layer.weight * 2
+
+
+class DecoratedCache(CachingLayer):
+    get_matrix = torch.no_grad()(functools.lru_cache(compute_matrix))
+
+
+class PropertyCache(CachingLayer):
+    matrix = property(functools.lru_cache(compute_matrix))
+
+    def get_matrix(self):
+        return self.matrix
+
+
+class InstanceCache(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.get_matrix = functools.lru_cache(lambda: self.weight * 2)
+
+
+class FloatDictionary(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.scales = {}
+
+    def get_matrix(self):
+        if "cpu" not in self.scales:
+            self.scales["cpu"] = float(self.weight.sum())
+        return self.weight * self.scales["cpu"]
+
+
+class UnflaggedBuffer(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("matrix", torch.zeros(4, 4), persistent=False)
+
+    def get_matrix(self):
+        return self.matrix if self.matrix.any() else self.matrix.copy_(self.weight * 2)
+
+
+class GrowingTable(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.compute_table(2)
+
+    def compute_table(self, length):
+        self.table = torch.arange(length)
+
+    def get_matrix(self):
+        if len(self.table) < 4:
+            self.compute_table(4)
+        return self.weight * self.table
+
+
+class RecordingLayer(CachingLayer):
+    def get_matrix(self):
+        self.last_matrix = matrix = self.weight * 2
+        return matrix
+
+
 class KeyedByCounter(CachingLayer):
     def __init__(self):
         super().__init__()
@@ -319,29 +380,55 @@ class KeyedByCounter(CachingLayer):
         (DecoratedMethod, False),
         (FlaggedList, False),
         (FloatProperty, True),
-        pytest.param(
-            ComputedName,
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the cache looks like a setting"
-            ),
-        ),
+        (ComputedName, False),
+        (FloatDictionary, False),
         (PreallocatedBuffer, False),
         (ComputedByEval, True),
         (CachedProperty, True),
         (CachedMethod, True),
         (KeyedByCounter, True),
+        (DecoratedCache, True),
+        (PropertyCache, True),
+        (InstanceCache, True),
+        (GrowingTable, True),
+        (CountingLayer, True),
+        (RecordingLayer, True),
         pytest.param(
-            LazyAttribute,
-            True,
+            UnflaggedBuffer,
+            False,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the cache looks like a constant"
+                strict=True, raises=AssertionError, reason="the cache looks like a scratch buffer"
             ),
         ),
     ],
 )
 def test_a_module_with_a_cache_equals_a_fresh_load(create_module_pool, module_type, is_warm):
     check_updates(create_module_pool(module_type), lambda model: model(INPUTS), is_warm=is_warm)
+
+
+@pytest.mark.parametrize(
+    "module_type",
+    [LazyAttribute, LazyBuffer, NestedContainers, CachedScale, FlaggedList, FloatDictionary],
+)
+def test_refuses_a_cache_from_before_the_first_follower(create_module_pool, module_type):
+    pool = create_module_pool(module_type)
+    warm_model, model = pool.load_model(), pool.load_model()
+    warm_model(INPUTS)
+    with pytest.raises(mergemesh.InvalidInputError, match="before the first request"):
+        pool.follow_model(warm_model)
+    for _ in range(2):
+        with pool.follow_model(model) as follower, follower.hold_version():
+            assert torch.equal(model(INPUTS), pool.load_model()(INPUTS))
+        pool.push_delta()
+
+
+@pytest.mark.filterwarnings("ignore:.*deprecated")
+@pytest.mark.parametrize("layer_type", [torch.nn.LSTM, torch.nn.GRU, torch.nn.LSTMCell])
+def test_refuses_a_quantized_recurrent_layer(create_module_pool, layer_type):
+    pool = create_module_pool(lambda: torch.nn.Sequential(torch.nn.Linear(4, 4), layer_type(4, 4)))
+    model = torch.ao.quantization.quantize_dynamic(pool.load_model(), {layer_type})
+    with pytest.raises(mergemesh.InvalidInputError, match="quantized"):
+        pool.follow_model(model)
 
 
 @pytest.mark.parametrize(

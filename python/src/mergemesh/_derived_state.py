@@ -3,25 +3,43 @@
 import copy
 import dis
 import functools
-import inspect
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from types import CodeType
+from types import CodeType, FunctionType, MethodType
 from typing import Any
+from weakref import WeakSet
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from mergemesh._attribute_uses import COMPUTED_VALUE, INSERTION_METHODS, AttributeUses
 from mergemesh._batching_managers import clear_prefix_caches, has_unpausable_manager
 from mergemesh._errors import InvalidInputError
 from mergemesh._rescaling import RESCALED_FLAG
 
 _MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
 _MUTABLE_TYPES = (dict, list, set)
-_INSERTION_METHODS = frozenset({"add", "append", "extend", "insert", "setdefault", "update"})
 _REMOVAL_METHODS = frozenset({"clear", "discard", "pop", "popitem", "remove"})
 # With these, code can store an attribute that no instruction names.
 _REFLECTION_NAMES = frozenset({"__dict__", "__setattr__", "delattr", "setattr", "vars"})
+# A value of these types is a key, a length or a flag, and does not depend on a tensor's values.
+_KEY_TYPES = (type(None), int, str, torch.dtype, torch.device)
+# The attributes through which a decorator or a descriptor refers to its function.
+_WRAPPER_ATTRIBUTES = ("__wrapped__", "__func__", "fget", "func")
+_WRAPPER_TYPES = (
+    functools._lru_cache_wrapper,
+    functools.partial,
+    functools.partialmethod,
+    functools.cached_property,
+    property,
+    staticmethod,
+    classmethod,
+    MethodType,
+    FunctionType,
+)
+
+# These modules had no cache at the start of an earlier `follow_model`.
+_followed_modules: WeakSet[Any] = WeakSet()
 
 
 def create_refusal(cause: str) -> InvalidInputError:
@@ -66,40 +84,50 @@ def _is_unset(value: Any) -> bool:
     return value is None or (isinstance(value, _MUTABLE_TYPES) and not value)
 
 
-@functools.cache
-def _list_forward_code(module_type: type) -> frozenset[CodeType]:
-    """Return the code of `forward`, and of the methods and properties that it names."""
-    owners = [it for it in module_type.__mro__ if it not in torch.nn.Module.__mro__]
-
-    def list_members(name: str) -> list[Any]:
-        members = [vars(owner)[name] for owner in owners if name in vars(owner)]
-        return [it.fget if isinstance(it, property) else it for it in members]
-
-    pending, visited_names, visited = list_members("forward"), {"forward", "__init__"}, set()
+def _walk_wrappers(roots: Iterable[Any]) -> Iterator[Any]:
+    """Yield the functions, decorators and descriptors among `roots`, and those that they wrap."""
+    pending, visited_ids = list(roots), set()
     while pending:
         value = pending.pop()
-        if not (inspect.isfunction(value) or isinstance(value, CodeType)) or value in visited:
+        if not isinstance(value, _WRAPPER_TYPES) or id(value) in visited_ids:
             continue
-        visited.add(value)
-        if isinstance(value, CodeType):
-            pending += value.co_consts
-            pending += [
-                it for name in set(value.co_names) - visited_names for it in list_members(name)
-            ]
-            visited_names.update(value.co_names)
-        else:
-            pending += [value.__code__, inspect.unwrap(value)]
-            # A decorator without `functools.wraps` has its function only in the closure.
-            for cell in value.__closure__ or ():
-                with suppress(ValueError):
-                    pending.append(cell.cell_contents)
-    return frozenset(it for it in visited if isinstance(it, CodeType))
+        visited_ids.add(id(value))
+        yield value
+        pending += [getattr(value, name, None) for name in _WRAPPER_ATTRIBUTES]
+        # A decorator without `functools.wraps` has its function only in the closure.
+        for cell in getattr(value, "__closure__", None) or ():
+            with suppress(ValueError):
+                pending.append(cell.cell_contents)
+
+
+@functools.cache
+def _list_method_code(module_type: type, method_name: str = "forward") -> frozenset[CodeType]:
+    """Return the code of a method, and of the methods and properties that it names."""
+    owners = [it for it in module_type.__mro__ if it not in torch.nn.Module.__mro__]
+
+    def list_code(names: set[str]) -> list[CodeType]:
+        members = (vars(owner).get(name) for name in names for owner in owners)
+        return [it.__code__ for it in _walk_wrappers(members) if isinstance(it, FunctionType)]
+
+    pending, visited_names, visited = list_code({method_name}), {"forward", "__init__"}, set()
+    while pending:
+        if (code := pending.pop()) not in visited:
+            visited.add(code)
+            pending += [it for it in code.co_consts if isinstance(it, CodeType)]
+            pending += list_code(set(code.co_names) - visited_names)
+            visited_names.update(code.co_names)
+    return frozenset(visited)
+
+
+@functools.cache
+def _find_attribute_uses(module_type: type, method_name: str = "forward") -> AttributeUses:
+    return AttributeUses(_list_method_code(module_type, method_name))
 
 
 @functools.cache
 def _list_assigned_names(module_type: type) -> frozenset[str]:
     """Return the attribute names that the code of `forward` assigns."""
-    instructions = [it for code in _list_forward_code(module_type) for it in dis.Bytecode(code)]
+    instructions = [it for code in _list_method_code(module_type) for it in dis.Bytecode(code)]
     # An update applies RWKV's rescaling itself.
     return frozenset(it.argval for it in instructions if it.opname == "STORE_ATTR") - {
         RESCALED_FLAG
@@ -111,8 +139,8 @@ def _list_filled_names(module_type: type) -> frozenset[str]:
     """Return the names in those functions of `forward` that change any container."""
     return frozenset(
         name
-        for code in _list_forward_code(module_type)
-        if (_INSERTION_METHODS | _REMOVAL_METHODS).intersection(code.co_names)
+        for code in _list_method_code(module_type)
+        if (INSERTION_METHODS | _REMOVAL_METHODS).intersection(code.co_names)
         or any(it.opname in ("STORE_SUBSCR", "DELETE_SUBSCR") for it in dis.Bytecode(code))
         for name in code.co_names
     )
@@ -133,6 +161,9 @@ class _ModuleSnapshot:
             for name, attribute in self._attributes.items()
         }
 
+    def _has_grown(self, name: str) -> bool:
+        return any(len(it) > len(contents) for it, contents in self._containers.get(name, ()))
+
     def list_cache_names(self) -> set[str]:
         """Return the attributes of the module's caches, with their keys, lengths and flags."""
         attributes, module_type = _get_attributes(self._module), self._module.__class__
@@ -144,14 +175,21 @@ class _ModuleSnapshot:
             if _find_tensors(attributes.get(name)).keys() != self._tensors.get(name, {}).keys()
         }
         assigned_names = names & _list_assigned_names(module_type)
-        if not tensor_names and not assigned_names & changed_names:
+        uses = _find_attribute_uses(module_type)
+        if uses.has_computed_names and changed_names:
+            return names
+        filled_names = (names - changed_names) & uses.filled_names
+        if not (
+            tensor_names
+            or assigned_names & changed_names
+            or any(map(self._has_grown, filled_names))
+        ):
             return set()
         # A container that other code has replaced is a setting.
         cache_names = assigned_names | ((names - changed_names) & _list_filled_names(module_type))
         # Any attribute may be the key of a tensor that unknown code has stored.
         if not tensor_names <= cache_names or any(
-            _REFLECTION_NAMES.intersection(code.co_names)
-            for code in _list_forward_code(module_type)
+            _REFLECTION_NAMES.intersection(code.co_names) for code in _list_method_code(module_type)
         ):
             return names
         return cache_names
@@ -203,21 +241,22 @@ class _WriteGuard(TorchDispatchMode):  # type: ignore[misc]
         return function(*arguments, **options)
 
 
-def _clear_method_caches(modules: Iterable[Any]) -> None:
+def _clear_method_caches(modules: Sequence[Any]) -> None:
     """Clear the results of `functools.lru_cache` and `functools.cached_property`."""
 
     @functools.cache
-    def list_cached_members(module_type: Any) -> list[tuple[str, Any]]:
+    def list_property_names(module_type: Any) -> list[str]:
         members = (member for owner in module_type.__mro__ for member in vars(owner).items())
-        cache_types = functools.cached_property, functools._lru_cache_wrapper
-        return [(name, member) for name, member in members if isinstance(member, cache_types)]
+        return [name for name, member in members if isinstance(member, functools.cached_property)]
 
+    owners = {owner for module in modules for owner in module.__class__.__mro__}
+    members = (member for owner in [*owners, *modules] for member in vars(owner).values())
+    for wrapper in _walk_wrappers(members):
+        if isinstance(wrapper, functools._lru_cache_wrapper):
+            wrapper.cache_clear()
     for module in modules:
-        for name, member in list_cached_members(module.__class__):
-            if not isinstance(member, functools.cached_property):
-                member.cache_clear()
-            else:
-                vars(module).pop(name, None)
+        for name in list_property_names(module.__class__):
+            vars(module).pop(name, None)
 
 
 def _list_python_modules(model: Any) -> dict[str, Any]:
@@ -234,23 +273,66 @@ def _create_skeleton(model: Any) -> dict[str, Any]:
     return {}
 
 
-def _clear_initial_caches(model: Any) -> None:
-    """Discard the tensors that requests before `follow_model` have stored in a transformers model.
+def _has_computed_data(value: Any) -> bool:
+    if isinstance(value, (tuple, *_MUTABLE_TYPES)):
+        return any(map(_has_computed_data, value.values() if isinstance(value, dict) else value))
+    return not isinstance(value, _KEY_TYPES)
 
-    They are in attributes that the constructor leaves `None` or empty.
+
+def _clear_lazy_attributes(path: str, module: Any) -> None:
+    """Handle the values that `forward` stores and reads, and that the constructor does not compute.
+
+    A server may have set such a value, so it is discarded only if an earlier follower saw it unset.
     """
-    create_skeleton = functools.cache(_create_skeleton)
+    uses, attributes = _find_attribute_uses(module.__class__), _get_attributes(module)
+    if not (names := (uses.stored_values.keys() | uses.filled_names) & attributes.keys()):
+        return
+    initial_values = _find_attribute_uses(module.__class__, "__init__").stored_values
+    names = {it for it in names if COMPUTED_VALUE not in initial_values.get(it, ())}
+    cache_names = [
+        name
+        for name in sorted(names & uses.read_names)
+        if _has_computed_data(attributes[name])
+        and not _has_computed_data(initial_values.get(name, ()))
+    ]
+    if cache_names and module not in _followed_modules:
+        name = f"{path}.{cache_names[0]}".removeprefix(".")
+        raise create_refusal(
+            f"{name} has a value that forward may have computed from an earlier version; "
+            "call follow_model before the first request"
+        )
+    for name in names if cache_names else ():
+        if name in initial_values:
+            _set_attribute(module, name, copy.deepcopy(initial_values[name][-1]))
+        else:
+            delattr(module, name)
+
+
+def _clear_initial_caches(model: Any) -> None:
+    """Discard the tensors that requests before `follow_model` have stored, or refuse `model`.
+
+    In a transformers model, they are in attributes that the constructor leaves `None` or empty.
+    """
+    create_skeleton, checked_ids = functools.cache(_create_skeleton), set()
     owners = [it for it in model.modules() if hasattr(type(it), "base_model_prefix")]
     for owner in owners:
         for path, module in _list_python_modules(owner).items():
             attributes = _get_attributes(module)
             if not _find_tensors(attributes) or path not in (skeleton := create_skeleton(owner)):
                 continue
+            checked_ids.add(id(module))
             initial_values = _get_attributes(skeleton[path])
             names = [it for it in attributes if _is_unset(initial_values.get(it, False))]
             if _find_tensors([attributes[name] for name in names]):
                 for name in names:
                     _set_attribute(module, name, initial_values[name])
+    modules = _list_python_modules(model)
+    for path, module in modules.items():
+        if id(module) not in checked_ids and not type(module).__module__.startswith(
+            "transformers."
+        ):
+            _clear_lazy_attributes(path, module)
+    _followed_modules.update(modules.values())
 
 
 class DerivedState:

@@ -2,6 +2,7 @@
 
 import math
 import mmap
+import re
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -88,6 +89,15 @@ def _read_state(model: Any) -> dict[str, Any]:
     return state
 
 
+def _check_absent_weight(modules: Mapping[str, Any], name: str) -> None:
+    """Refuse a layer that keeps its weight `name` in another form, as a quantized LSTM does."""
+    path, _, local_name = name.rpartition(".")
+    is_layer = bool(path) and path in modules and not isinstance(modules[path], torch.nn.Identity)
+    if is_layer and re.fullmatch("weight(_.+)?", local_name):
+        cause = f"it has the layer {path}, but its state dict lacks {name}"
+        raise create_refusal(f"{cause}; a quantized model is not supported")
+
+
 def _find_views(
     model: Any, state: dict[str, Any], specs: Sequence[Mapping[str, Any]]
 ) -> list[Any | None]:
@@ -97,6 +107,7 @@ def _find_views(
         candidates = state | convert_to_stored_form(model, state)
     storage_keys = set(map(_get_storage_key, state.values()))
     views: list[Any | None] = []
+    absent_names: list[str] = []
     for spec in specs:
         name, shape = spec["name"], tuple(spec["shape"])
         aliases = name, prefix + name, name.removeprefix(prefix)
@@ -106,10 +117,14 @@ def _find_views(
         if view is not None and view.numel() and _get_storage_key(view) not in storage_keys:
             raise create_refusal(f"the loader has split or permuted {name}")
         views.append(view)
+        absent_names += aliases if view is None else ()
     found = {spec["name"]: it for spec, it in zip(specs, views, strict=True) if it is not None}
     _check_coverage(state, list(found.values()))
     if not any(view.numel() for view in found.values()):
         raise create_refusal("its state dict has none of the pool's tensors")
+    modules = dict(model.named_modules())
+    for name in absent_names:
+        _check_absent_weight(modules, name)
     _check_overlaps(found)
     return views
 
