@@ -14,16 +14,26 @@ import mergemesh
 from mergemesh.trainer import PushCallback
 
 
-def run_case(name, pool, sources, parent=None, is_sharded=True, is_adapter=False, run_count=1):
+def run_case(
+    name,
+    pool,
+    sources,
+    parent=None,
+    is_sharded=True,
+    is_adapter=False,
+    run_count=1,
+    checkpoint=None,
+):
     """Return the id of the last push, which only rank 0 has, or the message of a refusal."""
     options = {"distributed_config": DistributedConfig(fsdp_size=2)} if is_sharded else {}
     source = sources[torch.distributed.get_rank()]
     model = transformers.AutoModelForCausalLM.from_pretrained(source, **options)
     if is_adapter:
         model = peft.get_peft_model(model, peft.LoraConfig(r=2, target_modules=["q_proj"]))
+    step_count = 2 if checkpoint else 1
     arguments = transformers.TrainingArguments(
         f"runs/{name}",
-        max_steps=1,
+        max_steps=step_count,
         save_only_model=True,
         learning_rate=1e-3,
         use_cpu=True,
@@ -37,10 +47,11 @@ def run_case(name, pool, sources, parent=None, is_sharded=True, is_adapter=False
         for _ in range(run_count):
             transformers.Trainer(
                 model, arguments, train_dataset=dataset, callbacks=[callback]
-            ).train()
+            ).train(checkpoint)
     except mergemesh.InvalidInputError as error:
         return {"error": error.message}
-    return {"contribution_id": callback.results[1].contribution_id if callback.results else None}
+    pushed = callback.results[step_count] if callback.results else None
+    return {"contribution_id": pushed and pushed.contribution_id}
 
 
 if __name__ == "__main__":

@@ -89,6 +89,17 @@ def runs(cluster, tmp_path_factory):
         "unmarked": {"sources": ["unmarked"] * 2, "parent": "later", "run_count": 2},
         "replicas": {"sources": ["rows", "later"], "parent": "rows", "is_sharded": False},
         "parent_experts": {"pool": sparse, "sources": ["experts"] * 2, "parent": "experts"},
+        "resumed": {
+            "sources": ["later"] * 2,
+            "is_sharded": False,
+            "checkpoint": "runs/replicas/checkpoint-1",
+        },
+        "resumed_experts": {
+            "pool": sparse,
+            "sources": ["experts"] * 2,
+            "is_sharded": False,
+            "checkpoint": "runs/base_experts/checkpoint-1",
+        },
     }
     cases = {name: {"pool": dense} | case for name, case in cases.items()}
     flags = (f"--cluster-key-file={cluster.cluster_key_file}", "--team=math", "--role=write")
@@ -105,6 +116,7 @@ def runs(cluster, tmp_path_factory):
         ("mixed_base", "rank 0 names no version"),
         ("mixed_unmarked", "has the weights of version"),
         ("other_version", "has the weights of version"),
+        ("resumed_experts", "has not restored"),
     ],
 )
 def test_every_rank_raises_the_refusal_of_a_start(name, expected_message, runs):
@@ -127,6 +139,7 @@ def test_a_partial_comparison_with_the_base_does_not_override_the_mark(name, run
         ("base_experts", None),
         ("unmarked", "later"),
         ("replicas", "rows"),
+        ("resumed", "rows"),
         ("parent_experts", "experts"),
     ],
 )

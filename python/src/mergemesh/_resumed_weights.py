@@ -80,9 +80,10 @@ def check_restored_weights(model: Any, ranks: Sequence[RankWeights], checkpoint:
     else:
         names = _list_unrestored_adapter_names(adapted_model, checkpoint)
     if names:
+        name = min(names).removeprefix("base_model.model.")
         message = (
             f"the Trainer has not restored {len(names)} tensors of {checkpoint}, such as "
-            f"{min(names)!r}, so they lack the run's training and may have other contributions. "
+            f"{name!r}, so they lack the run's training and may have other contributions. "
             "Load the model from that checkpoint with from_pretrained, and then resume"
         )
         raise InvalidInputError("invalid_parameter", message)
