@@ -141,7 +141,7 @@ The threshold was chosen from these same runs. No pool had more than three contr
 | Exempt such a slot only if the slope on its previous checkpoint may be 1 | Tried. It refused a run's next checkpoint in the harness's training load, probably because of the rounding to BF16 |
 
 The last rule refuses the first push of every unmarked run from the base in such a pool, which the table's pools do not show. It is not applied after a deactivation or a replacement, since most pushes follow one.
-So a parent that only another node has served is missed if the served version is unlike it; `test_refuses_a_continuation_of_a_deactivated_download_from_another_node` is expected to fail.
+[Deactivated payloads are sampled](bugs/continuation-of-deactivated-version-is-accepted.md) instead. Any other parent that only another node has served is missed if the served version is unlike it.
 The same holds after a retraction, if the continuation reuses a slot of a run from the base.
 
 ## Open: many similar runs

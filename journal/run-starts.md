@@ -60,3 +60,14 @@ and one run for each cell. The statistics are those of the whole deltas, compute
 | New, with another seed | 0.02, 0.03 | 0.13, 0.16 |
 
 A new adapter with the same seed and batches resembles the folded one at least as much as the restored ones, so no limit separates them.
+
+### Missing evidence
+
+Once the previous round is purged, a node has the new base B and the checkpoint C. For any C, some earlier base and contributions make it a restored one, and others make it a new one, so no test exists.
+The push is refused, and `--parent base` settles it. A deleted round is retained for 7 days, so the guide's loop does not meet this.
+
+| Option | Verdict |
+|---|---|
+| Require the evidence of every round | Refuses every push once the first round is gone |
+| **Require the previous base and the team's last folded payload** | Chosen. A job restores its latest checkpoint. For weights, a slot with a run from this base is exempt, so the end of a retention stops no running job |
+| Replicate a sample of each folded payload with the fold | Not tried. It needs a record kind, and a purge would keep a part of its data |

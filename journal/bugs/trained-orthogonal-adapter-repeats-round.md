@@ -6,4 +6,4 @@
 - **Fix:** PEFT rounds new factors to that dtype and then widens them to F32, so they count as new only while that dtype still has every value.
 - **Cost:** In a later round, new orthogonal factors that are kept in 16 bits need `parent=`.
 - **Test:** `test_orthogonal_factors_are_untrained_until_their_product_changes`.
-- **Limit:** Factors that were trained in 16 bits by less than their rounding, and then loaded in F32, still count as new.
+- **Limit:** Factors that were trained in 16 bits, and then loaded in F32, needed [a second fix](widened-orthogonal-adapter-repeats-round.md).

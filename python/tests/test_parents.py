@@ -312,16 +312,22 @@ def test_refuses_weights_of_the_previous_base(has_mark, admin, client, pool):
     torch.manual_seed(has_mark)
     AutoModelForCausalLM.from_config(config).save_pretrained("large")
     first_pool = admin.create_pool(f"{pool}-a", "large", strategy="average").pool
-    admin.push(first_pool, {"lm_head.weight": torch.randn(512, 16) * 1e-3}, wait="fleet")
+    delta, second_pool = torch.randn(512, 16) * 1e-3, f"{pool}-b"
+    # The node finds no version for the second base: it precedes the equal one, or differs from the
+    # named one.
+    if not has_mark:
+        merged = load_model("large")
+        merged.lm_head.weight.data += delta
+        merged.save_pretrained("saved")
+        admin.create_pool(second_pool, "saved", strategy="average")
+    admin.push(first_pool, {"lm_head.weight": delta}, wait="fleet")
     digest = admin.pull(first_pool, "merged").set_digest
     admin.push(first_pool, {"model.norm.weight": torch.randn(16) * 1e-3}, wait="fleet")
-    # The node finds no version for this base: it differs from the named one, or it names none.
-    merged = load_model("merged")
-    merged.model.norm.weight.data[0] += has_mark * 1e-3
-    merged.save_pretrained("saved")
-    if not has_mark:
-        shutil.copy("large/config.json", "saved")
-    second_pool = admin.create_pool(f"{pool}-b", "saved", strategy="average").pool
+    if has_mark:
+        merged = load_model("merged")
+        merged.model.norm.weight.data[0] += 1e-3
+        merged.save_pretrained("saved")
+        admin.create_pool(second_pool, "saved", strategy="average")
     assert admin.get_pool(second_pool).ancestors == []
     tensors = train_state_dict("large/model.safetensors")
     with pytest.raises(mergemesh.InvalidInputError, match=f"{digest} of pool {first_pool}"):
@@ -419,6 +425,99 @@ def test_refuses_restored_weights_under_the_mark_of_the_next_round(strategy, adm
     with pytest.raises(mergemesh.InvalidInputError, match="would cancel that version's"):
         push_checkpoint(f"{pool}-3", "next", folded, 2e-4, parent="next")
     push_checkpoint(f"{pool}-3", "next", load_model("next").lm_head.weight, 3e-3, parent="next")
+
+
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_refuses_restored_weights_of_a_deleted_round(is_purged, admin, client, pool):
+    config, pool = load_model("base").config, f"deleted-round-{int(is_purged)}"
+    config.vocab_size = 1024
+    torch.manual_seed(900 + is_purged)
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    admin.create_pool(pool, "large", strategy="average")
+    admin.push(pool, {"lm_head.weight": torch.randn(1024, 16) * 1e-3}, wait="fleet")
+    perturb_parameters(load_model("large"), 1e-3).save_pretrained("folded")
+    client.push(pool, "folded", checkpoint=True, slot="run", parent="base", wait="fleet")
+    next_pool = admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet").pool
+    admin.delete_pool(pool, purge=is_purged)
+    wait_until(lambda: client.get_pool(next_pool).ancestors[0].deleted, bool)
+    admin.pull(next_pool, "next")
+
+    def push_checkpoint(start, **options):
+        model = load_model("next")
+        model.load_state_dict(load_model(start).state_dict())
+        perturb_parameters(model, 1e-4).save_pretrained("step")
+        client.push(next_pool, "step", checkpoint=True, slot="run", wait="fleet", **options)
+
+    cause = "folded delta is deleted" if is_purged else "would cancel that version's"
+    for parent in None, "next":
+        with pytest.raises(mergemesh.InvalidInputError, match=cause):
+            push_checkpoint("folded", parent=parent)
+    # After a purge, only the slot's first checkpoint needs the declaration.
+    push_checkpoint("next", parent="base" if is_purged else None)
+    push_checkpoint("next")
+
+
+@pytest.mark.parametrize("is_folded_merged", [False, True])
+def test_refuses_a_restored_adapter_in_any_form_and_slot(is_folded_merged, admin, client, pool):
+    config = load_model("base").config
+    config.hidden_size, config.head_dim = 128, 64
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    pool = admin.create_pool(f"any-form-{int(is_folded_merged)}", "large", strategy="average").pool
+
+    def create_adapter():
+        config = peft.LoraConfig(target_modules=["q_proj"])
+        return perturb_parameters(peft.get_peft_model(load_model("next"), config))
+
+    def push_adapter(model, slot, is_merged):
+        if is_merged:
+            model.merge_and_unload().save_pretrained("merged")
+        client.push(
+            pool, "merged" if is_merged else model, checkpoint=is_merged, slot=slot, wait="fleet"
+        )
+
+    admin.pull(pool, "next")
+    model = create_adapter()
+    model.save_pretrained("folded")
+    push_adapter(model, "run", is_folded_merged)
+    pool = admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet").pool
+    admin.pull(pool, "next")
+    for slot, is_merged in product(["run", "second"], [False, True]):
+        model = peft.PeftModel.from_pretrained(load_model("next"), "folded", is_trainable=True)
+        with pytest.raises(mergemesh.InvalidInputError, match="after an earlier training"):
+            push_adapter(perturb_parameters(model, 1e-3), slot, is_merged)
+        push_adapter(create_adapter(), slot, is_merged)
+    push_adapter(perturb_parameters(create_adapter(), 1), "diverged", is_merged=False)
+
+
+def test_accepts_a_full_fine_tune_that_repeats_its_folded_update(admin, client, pool):
+    config = load_model("base").config
+    config.vocab_size = 1024
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    pool = admin.create_pool("repeated-update", "large", strategy="average").pool
+    for index in range(2):
+        model = load_model(admin.pull(pool, "next").path.parent)
+        torch.manual_seed(0)
+        perturb_parameters(model).save_pretrained("step")
+        client.push(pool, "step", checkpoint=True, slot="run", wait="fleet")
+        pool = admin.fork_pool(pool, f"{pool}-{index}", fold=True, wait="fleet").pool
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only 4 are sampled")
+def test_refuses_an_adapter_that_is_restored_from_five_rounds_ago(admin, client, pool):
+    config = load_model("base").config
+    config.hidden_size, config.head_dim = 128, 64
+    AutoModelForCausalLM.from_config(config).save_pretrained("large")
+    pool = admin.create_pool("five-rounds", "large", strategy="average").pool
+    for index in range(5):
+        admin.pull(pool, "next")
+        model = peft.get_peft_model(load_model("next"), peft.LoraConfig(target_modules=["q_proj"]))
+        perturb_parameters(model).save_pretrained(f"adapter-{index}")
+        client.push(pool, model, slot="run", wait="fleet")
+        pool = admin.fork_pool(pool, f"five-rounds-{index}", fold=True, wait="fleet").pool
+    admin.pull(pool, "next")
+    model = peft.PeftModel.from_pretrained(load_model("next"), "adapter-0", is_trainable=True)
+    with pytest.raises(mergemesh.InvalidInputError):
+        client.push(pool, perturb_parameters(model, 1e-3), slot="run")
 
 
 def test_refuses_reloaded_factors_under_the_mark_of_the_next_round(admin, client, pool):
@@ -670,15 +769,27 @@ def test_a_new_run_needs_a_parent_beside_a_change_of_unsampled_rows(
     push_trained(client, pool, checkpoint, slot="run")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the node has no sample")
+@pytest.mark.parametrize("deactivated_count", [1, 2])
+@pytest.mark.parametrize("strategy", ["average", "task_arithmetic"])
 def test_refuses_a_continuation_of_a_deactivated_download_from_another_node(
-    admin, client, tmp_path
+    strategy, deactivated_count, admin, client, tmp_path
 ):
-    pool = "unsampled-deactivation"
-    _, ids = create_flat_pool(admin, pool, "average")
+    pool = f"deactivation-{strategy}-{deactivated_count}"
+    base, ids = create_flat_pool(admin, pool, strategy)
     merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
-    for contribution_id in ids:
+    for contribution_id in ids[:deactivated_count]:
         admin.deactivate(pool, contribution_id, wait="fleet")
+    with pytest.raises(mergemesh.InvalidInputError):
+        push_trained(client, pool, merged)
+    push_trained(client, pool, base)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the node has no sample")
+def test_refuses_a_continuation_of_a_small_part_of_the_served_sum(admin, client, tmp_path):
+    pool = "unsampled-part"
+    create_flat_pool(admin, pool, "task_arithmetic")
+    merged = load_file(admin.pull(pool, tmp_path / "model.safetensors").path)["weight"]
+    admin.push(pool, {"weight": torch.randn(256, 256) * 0.05}, wait="fleet")
     with pytest.raises(mergemesh.InvalidInputError):
         push_trained(client, pool, merged)
 
@@ -789,10 +900,17 @@ def test_a_fork_refuses_a_base_that_is_a_recipe_variant(dtype, admin, tmp_path):
         for options in {"base": path}, {"base_pool": base_pool}:
             with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
                 admin.fork_pool(pool, f"{pool}-fork", **options)
-    # A later release of the model may have learned the same among much else.
+    # A long fine-tune of the variant equals a later release that has learned the same.
     release = load_file(tmp_path / "0.safetensors")["weight"] + torch.randn(256, 256) * 0.1
-    save_file({"weight": release.to(base.dtype)}, tmp_path / "release.safetensors")
-    admin.fork_pool(pool, f"{pool}-fork", base=tmp_path / "release.safetensors")
+    path = tmp_path / "release.safetensors"
+    save_file({"weight": release.to(base.dtype)}, path)
+    with pytest.raises(mergemesh.ConflictError, match="pass --independent-base"):
+        admin.fork_pool(pool, f"{pool}-fork", base=path)
+    admin.fork_pool(pool, f"{pool}-fork", base=path, independent_base=True)
+    # A release that has learned half as much needs no declaration.
+    release = (release + base) / 2
+    save_file({"weight": release.to(base.dtype)}, path)
+    admin.fork_pool(pool, f"{pool}-fork-2", base=path)
 
 
 def test_a_fork_refuses_a_variant_whose_rounding_exceeds_its_deltas(admin, tmp_path):
@@ -800,9 +918,39 @@ def test_a_fork_refuses_a_variant_whose_rounding_exceeds_its_deltas(admin, tmp_p
     pool = admin.create_pool("rounded-variant", base, strategy="average").pool
     for _ in range(2):
         admin.push(pool, {"weight": torch.randn(256, 256) * 2e-4}, wait="fleet")
-    path = admin.pull(pool, tmp_path / "model.safetensors", recipe={"lambda": 0.9}).path
-    with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
-        admin.fork_pool(pool, f"{pool}-fork", base=path)
+    for scale in 0.9, 0.5:
+        path = admin.pull(pool, tmp_path / "model.safetensors", recipe={"lambda": scale}).path
+        base_pool = admin.create_pool(f"{pool}-{scale * 10:.0f}", path, strategy="average").pool
+        for options in {"base": path}, {"base_pool": base_pool}:
+            with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
+                admin.fork_pool(pool, f"{pool}-fork", **options)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the slope is not significant")
+def test_a_fork_refuses_a_fine_tune_with_a_hundred_times_its_deltas(admin, tmp_path):
+    pool, path = "large-fine-tune", tmp_path / "model.safetensors"
+    create_flat_pool(admin, pool, "average")
+    merged = load_file(admin.pull(pool, path).path)["weight"]
+    save_file({"weight": merged + torch.randn(256, 256)}, tmp_path / "tuned.safetensors")
+    with pytest.raises(mergemesh.ConflictError):
+        admin.fork_pool(pool, f"{pool}-fork", base=tmp_path / "tuned.safetensors")
+
+
+def test_a_fork_refuses_a_sibling_version_with_its_merge(admin, tmp_path):
+    pool, path = "sibling-source", tmp_path / "model.safetensors"
+    base, _ = create_flat_pool(admin, pool, "task_arithmetic")
+    admin.create_pool("sibling", {"weight": base}, strategy="task_arithmetic")
+    admin.push("sibling", {"weight": torch.randn(256, 256) * 0.05}, wait="fleet")
+    admin.fork_pool(pool, "sibling-independent", base=admin.pull("sibling", path).path)
+    admin.push("sibling", admin.pull(pool, path).path, checkpoint=True, force=True, wait="fleet")
+    admin.fork_pool("sibling", "sibling-fold", fold=True)
+    for options in {"base": admin.pull("sibling", path).path}, {"base_pool": "sibling-fold"}:
+        with pytest.raises(mergemesh.ConflictError, match="which the fork would add again"):
+            admin.fork_pool(pool, "sibling-fork", **options)
+    # The declaration does not override a record.
+    admin.pull(pool, path)
+    with pytest.raises(mergemesh.ConflictError):
+        admin.fork_pool(pool, "sibling-fork", base=path, independent_base=True)
 
 
 def test_a_fork_accepts_a_pulled_base_unless_that_is_a_variant(admin, pool):
@@ -829,6 +977,15 @@ def test_a_fork_accepts_a_pulled_base_unless_that_is_a_variant(admin, pool):
     admin.fork_pool(pool, f"{pool}-fork", base="pulled-release")
     admin.create_pool(f"{pool}-copy", "pulled-release", strategy="task_arithmetic")
     admin.fork_pool(pool, f"{pool}-fork-2", base_pool=f"{pool}-copy")
+
+    # Neither a version with contributions nor a file without a config is a variant.
+    other_delta = {"lm_head.weight": torch.randn(4096, 16) * 1e-3}
+    admin.push(f"{pool}-release", other_delta, wait="fleet")
+    admin.pull(f"{pool}-release", "pulled-version")
+    admin.fork_pool(pool, f"{pool}-fork-3", base="pulled-version")
+    admin.create_pool(f"{pool}-file", "release/model.safetensors", strategy="ties", density=0.5)
+    path = admin.pull(f"{pool}-file", "pulled.safetensors").path
+    admin.fork_pool(pool, f"{pool}-fork-4", base=path, strategy="task_arithmetic")
 
 
 def test_a_fork_refuses_a_base_pool_that_was_trained_from_its_version(admin, pool):

@@ -10,6 +10,7 @@ from safetensors.torch import load_file
 
 import mergemesh
 import test_training
+from mergemesh._peft import has_trained_factors
 from mergemesh._push_target import PushTarget
 from mergemesh.trainer import PushCallback
 from product import run_command
@@ -343,6 +344,23 @@ def test_orthogonal_factors_are_untrained_until_their_product_changes(
     model = load_model("start", dtype=dtype)
     with pytest.raises(mergemesh.InvalidInputError, match="already trained"):
         train_adapter(peft.PeftModel.from_pretrained(model, STATE_PATH.parent, is_trainable=True))
+
+
+@pytest.mark.parametrize(
+    "deviation",
+    [6e-5, pytest.param(1e-5, marks=pytest.mark.xfail(strict=True, reason="like a new rounding"))],
+)
+def test_orthogonal_factors_that_were_trained_in_bf16_are_not_new(deviation):
+    torch.manual_seed(0)
+    config = peft.LoraConfig(r=8, target_modules=["0"], init_lora_weights="orthogonal")
+    layers = torch.nn.Sequential(torch.nn.Linear(2048, 2048, dtype=torch.bfloat16))
+    model = peft.get_peft_model(layers, config)
+    assert not has_trained_factors(model)
+    # Most values are too large to take this update, and the product stays near its rounding error.
+    for name, value in model.named_parameters():
+        if "lora_" in name:
+            value.data = (value + torch.randn_like(value) * deviation).bfloat16().float()
+    assert has_trained_factors(model)
 
 
 def test_a_new_adapter_on_a_hub_revision_needs_no_cached_main(client, pool, monkeypatch):

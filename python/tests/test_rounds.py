@@ -534,7 +534,6 @@ def test_a_pool_that_is_created_from_a_version_has_its_contributions(cluster, va
     assert other.retract(source, folded_id).folded_into == [pool]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only served versions are sampled")
 def test_an_unnamed_base_equals_a_version_that_is_no_longer_served(cluster):
     admin = create_client(cluster.nodes[0])
     create_pool(admin, "earlier", 19000)
@@ -626,15 +625,19 @@ def test_later_rounds_recognize_a_checkpoint_with_running_statistics(cluster):
     push_batch_norm(admin, "norm-2", 164, 64, parent="norm-0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record links the two payloads")
 def test_a_retraction_lists_a_later_round_with_the_same_running_statistics(cluster):
     admin = create_client(cluster.nodes[0])
     create_batch_norm_pool(admin, "both-0", 2000)
     push_batch_norm(admin, "both-0", 2001, 2)
     admin.fork_pool("both-0", "both-1", fold=True, wait="fleet")
     harmful_id = push_batch_norm(admin, "both-0", 2064, 50)
-    push_batch_norm(admin, "both-1", 2064, 50, parent="both-0")
+    late_id = push_batch_norm(admin, "both-1", 2064, 50, parent="both-0")
+    current_id = push_batch_norm(admin, "both-1", 2100, 3)
+    assert admin.retract("both-1", current_id).live_in == []
     assert admin.retract("both-0", harmful_id).live_in == ["both-1"]
+    admin.retract("both-1", late_id)
+    push_batch_norm(admin, "both-1", 2101, 3)
+    assert admin.retract("both-0", harmful_id).live_in == []
 
 
 def test_a_fork_carries_no_running_statistic_onto_another_value(cluster):

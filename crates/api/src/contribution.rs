@@ -167,6 +167,7 @@ pub struct RetractResponse {
     #[schema(value_type = String)]
     pub contribution_id: Hash,
     /// The other pools, such as forks, in which the payload is live. It is not retracted there.
+    /// With running statistics, also the other rounds with a live delta of the same team, parent and size.
     #[serde(default)]
     pub live_in: Vec<String>,
     /// The pools whose bases contain it. They raise an alarm and refuse promotions.

@@ -27,6 +27,8 @@ pub struct ForkParameters {
     /// it was trained from. The fork is refused if that has the training of a contribution which it would carry.
     #[param(value_type = Option<String>)]
     pub base_version: Option<Hash>,
+    /// Declares that the new base has no training of the version, whatever a sample of it shows.
+    pub independent_base: Option<bool>,
     /// Leave the source's config and tokenizer files out, so that `PUT files` can store others.
     pub omit_files: Option<bool>,
     /// With another base, instead of `generation`: as in the creation of a pool.

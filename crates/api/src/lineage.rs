@@ -43,12 +43,20 @@ pub struct ParentResponse {
     /// The samples of the team's latest contributions that the base contains, as far as this node holds them.
     #[serde(default)]
     pub folded_samples: Vec<Vec<TensorSample>>,
-    /// Whether the base contains a contribution of the slot, and no sample excludes that the delta has it too.
+    /// Whether the delta may have one of those contributions of its slot, or evidently has another.
     #[serde(default)]
     pub may_repeat_folded: bool,
-    /// Whether this node lacks the payload of the slot's last contribution that the base contains.
+    /// Whether this node lacks the last payload of the slot that the base contains, or for a slot
+    /// without one the team's last.
     #[serde(default)]
     pub lacks_folded_payload: bool,
+    /// Whether the slot has a run that has started from the base.
+    #[serde(default)]
+    pub has_run_from_base: bool,
+    /// Another team's deactivated contribution whose training the delta has. It is absent if
+    /// `has_run_from_base` is true.
+    #[schema(value_type = Option<String>)]
+    pub deactivated_contribution: Option<Hash>,
     /// The versions that the team has last downloaded from this node, the latest first.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

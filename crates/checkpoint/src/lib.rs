@@ -35,7 +35,7 @@ pub use delta::Delta;
 pub use directory::FilePaths;
 pub use error::CheckpointError;
 pub use json::read_json_file;
-pub use lineage::{Comparison, Sample, SampledCheckpoint};
+pub use lineage::{Comparison, Sample, SampledCheckpoint, may_be_merged_adapter};
 pub use module_file::{ModuleFile, list_module_files};
 pub use sample::{
     check_delta, check_delta_values, decode_sample, list_sampled_ranges, sample_all_tensors,

@@ -36,6 +36,8 @@ const USUAL_HEADER_SIZE: u64 = 128 << 10;
 #[derive(Clone, Debug, PartialEq)]
 pub struct BaseReference {
     pool: PoolAddress,
+    /// Whether it is the base of an ancestor of `pool`, which may be deleted.
+    is_ancestor: bool,
     pub hash: Hash,
     /// Of the canonical form.
     pub size: u64,
@@ -54,7 +56,13 @@ impl BaseReference {
         let (pool, size) = (summary.get_address(), summary.base_size);
         let recipe = serde_json::from_value::<Recipe>(summary.recipe.clone()).ok();
         let trim_density = recipe.and_then(|recipe| recipe.get_trim_density());
-        Ok(Self { pool, hash, size, trim_density, is_fleet_finalized: summary.finalized })
+        let is_fleet_finalized = summary.finalized;
+        Ok(Self { pool, is_ancestor: false, hash, size, trim_density, is_fleet_finalized })
+    }
+
+    /// Returns the base of an ancestor with the same layout, for [`Client::fetch_base_range`].
+    pub fn for_ancestor(&self, base_hash: Hash) -> Self {
+        Self { is_ancestor: true, hash: base_hash, ..self.clone() }
     }
 
     /// Returns where [`Client::fetch_base`] keeps its copy.
@@ -124,8 +132,9 @@ impl Client {
         range: Range<u64>,
     ) -> Result<Vec<u8>, ClientError> {
         let (segments, range) = (["pools", &base.pool.to_string(), "base"], &range);
+        let query = &BaseParameters { ancestor: base.is_ancestor.then_some(base.hash) };
         self.run_with_failover(Operation::Read, |endpoint| async move {
-            let request = endpoint.build_request(Method::GET, &segments);
+            let request = endpoint.build_request(Method::GET, &segments).query(query);
             let request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
             let response = endpoint.send_request(request).await?;
             // A proxy may ignore `Range`, and send the whole file.

@@ -42,11 +42,17 @@ pub(crate) fn hash_chunks<S: Default, E: From<io::Error> + Send>(
     Ok(map_in_parallel(thread_count, run_count, Default::default, hash_run)?.concat())
 }
 
+/// Returns the hash of each chunk of `source`, computed on `thread_count` threads, or one for each core.
+pub fn compute_chunk_hashes(
+    source: &dyn ChunkSource,
+    thread_count: usize,
+) -> io::Result<Vec<Hash>> {
+    hash_chunks(source, 0..count_chunks(source.get_size()), thread_count, |(), _, _| Ok(()))
+}
+
 /// Returns the BLAKE3 hash of `source`, computed on `thread_count` threads, or one for each core.
 pub fn compute_payload_hash(source: &dyn ChunkSource, thread_count: usize) -> io::Result<Hash> {
-    let chunks = 0..count_chunks(source.get_size());
-    let hashes = hash_chunks(source, chunks, thread_count, |(), _, _| io::Result::Ok(()))?;
-    Ok(combine_chunk_hashes(&hashes))
+    Ok(combine_chunk_hashes(&compute_chunk_hashes(source, thread_count)?))
 }
 
 /// Returns the hash of the first, the middle and the last chunk. Payloads that differ rarely share it.

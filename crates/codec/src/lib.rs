@@ -45,7 +45,7 @@ pub use encoder::{
 pub use error::{find_damaged_reference, is_base_error};
 pub use factor_cache::FactorCache;
 pub use frame::FRAME_LENGTH;
-pub use hashes::{compute_payload_hash, compute_sample_hash};
+pub use hashes::{compute_chunk_hashes, compute_payload_hash, compute_sample_hash};
 pub use low_rank::Factors;
 pub use patch::{
     MAX_CHAIN_LENGTH, MAX_PATCH_SIZE, MIN_PATCH_SIZE, PatchDecoder, PatchEncoder,

@@ -119,6 +119,43 @@ pub fn combine_chunk_hashes(chunk_hashes: &[Hash]) -> Hash {
     hazmat::merge_subtrees_root(&left, &right, Mode::Hash).into()
 }
 
+/// The hashes of all but the first chunks of a blob, reduced so that the blob's hash for another
+/// header takes a logarithmic count of steps.
+pub struct SuffixHashes {
+    prefix_length: usize,
+    /// The right children on the path to the first chunk, that of the root first.
+    siblings: Vec<ChainingValue>,
+}
+
+impl SuffixHashes {
+    /// The prefix is the smallest subtree with the first `min_prefix_length` chunks.
+    pub fn new(mut chunk_hashes: &[Hash], min_prefix_length: usize) -> Self {
+        let mut siblings = Vec::new();
+        while chunk_hashes.len().next_power_of_two() / 2 >= min_prefix_length.max(1) {
+            let (left, right) = chunk_hashes.split_at(chunk_hashes.len().next_power_of_two() / 2);
+            siblings.push(combine_subtree(right));
+            chunk_hashes = left;
+        }
+        Self { prefix_length: chunk_hashes.len(), siblings }
+    }
+
+    pub fn get_prefix_length(&self) -> usize {
+        self.prefix_length
+    }
+
+    /// Returns the hash of the blob whose first chunks have `prefix_hashes`.
+    pub fn combine_with_prefix(&self, prefix_hashes: &[Hash]) -> Hash {
+        assert_eq!(prefix_hashes.len(), self.prefix_length);
+        let Some((last, siblings)) = self.siblings.split_first() else {
+            return combine_chunk_hashes(prefix_hashes);
+        };
+        let left = siblings.iter().rfold(combine_subtree(prefix_hashes), |left, right| {
+            hazmat::merge_subtrees_non_root(&left, right, Mode::Hash)
+        });
+        hazmat::merge_subtrees_root(&left, last, Mode::Hash).into()
+    }
+}
+
 fn combine_children(chunk_hashes: &[Hash]) -> (ChainingValue, ChainingValue) {
     let (left, right) = chunk_hashes.split_at(chunk_hashes.len().next_power_of_two() / 2);
     (combine_subtree(left), combine_subtree(right))
@@ -135,6 +172,19 @@ fn combine_subtree(chunk_hashes: &[Hash]) -> ChainingValue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn suffix_hashes_give_the_hash_for_any_prefix() {
+        for count in 1..=13 {
+            let mut hashes = Vec::from_iter((0..count).map(|it| Hash::hash_bytes(&[it as u8])));
+            for min_length in 1..=count {
+                let suffix = SuffixHashes::new(&hashes, min_length);
+                hashes[min_length - 1].0[0] ^= 1;
+                let prefix = &hashes[..suffix.get_prefix_length()];
+                assert_eq!(suffix.combine_with_prefix(prefix), combine_chunk_hashes(&hashes));
+            }
+        }
+    }
 
     #[test]
     fn combined_chunk_hashes_equal_the_plain_hash() {

@@ -162,6 +162,7 @@ class Client:
         fold: bool = False,
         base: str | os.PathLike[str] | None = None,
         base_pool: str | None = None,
+        independent_base: bool = False,
         strategy: Strategy | None = None,
         density: float | None = None,
         lambda_: float | None = None,
@@ -177,6 +178,7 @@ class Client:
 
         With `fold`, the version's model is instead the base of a pool without contributions. With
         the path `base`, or with `base_pool`, the contributions are carried onto that base.
+        `independent_base` declares that it was not trained from them, although it resembles them.
 
         With `strategy`, the other parameters have their defaults. Without it, they have the values
         of `pool`.
@@ -189,6 +191,7 @@ class Client:
             fold=fold,
             base=base,
             base_pool=base_pool,
+            independent_base=independent_base,
             strategy=strategy,
             density=density,
             normalize=_format_boolean(normalize),

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from mergemesh._errors import InvalidInputError
@@ -12,6 +12,8 @@ _ADAPTER_NAME_FRAGMENTS = (".lora_", ".modules_to_save.", ".trainable_tokens_")
 _WRAPPER_PATTERN = re.compile(r"\b(_orig_mod|_(fsdp|checkpoint)_wrapped_module|token_adapter)\.")
 # The error of an orthogonal matrix that was computed in F32.
 _MIN_PRODUCT_TOLERANCE = 1e-6
+# The standard deviations by which the rounding error of new factors may exceed its mean.
+_MAX_DEVIATION_COUNT = 6
 _FLOAT_DTYPES = ("torch.float64", "torch.float32", "torch.float16", "torch.bfloat16")
 
 
@@ -62,26 +64,56 @@ def _is_trained(model: Any, adapter: str) -> bool:
     return any(not it.is_meta and get_local_value(it).any() for it in factors)
 
 
-def _has_zero_product(layer: Any, adapter: str) -> bool:
-    """Allow for the initial rounding of both factors to the dtype of the adapted weight.
+def _predict_rounding_error(factor: Any, gram: Any, dtype: Any) -> tuple[float, float]:
+    """Return the mean and the variance of the square norm that rounding `factor` to `dtype` adds.
 
-    Any update of F32 factors leaves that dtype. In a narrower one, the rounding hides a training.
+    `factor` has one row for each rank, and `gram` is the Gram matrix of the other factor.
+    """
+    import torch
+
+    limits = torch.finfo(dtype)
+    steps = limits.eps * factor.abs().clamp(min=limits.tiny).log2().floor().exp2()
+    variances, diagonal = steps.square() / 12, gram.diagonal()[:, None]
+    means = diagonal * variances
+    # A uniform error has an excess kurtosis of -1.2.
+    variance = 2 * (gram.square() @ variances * variances).sum() - 1.2 * means.square().sum()
+    return float(means.sum()), float(variance)
+
+
+def _measure_product(layer: Any, adapter: str) -> tuple[float, float] | None:
+    """Return by how much the product's square norm exceeds that of new factors, and its variance.
+
+    PEFT rounds those to the dtype of the adapted weight. Return `None` for other values, as after
+    any update of F32 factors, and for factors that are kept in 16 bits or cannot be read.
     """
     import torch
 
     factors = layer.lora_B[adapter].weight, layer.lora_A[adapter].weight
     dtype = layer.get_base_layer().weight.dtype
     if not dtype.is_floating_point or any(it.is_meta or is_sharded(it) for it in factors):
-        return False
+        return None
     if any(torch.finfo(it.dtype).bits < 32 for it in factors):
-        return False
+        return None
     left, right = (get_local_value(it).flatten(1).cpu().double() for it in factors)
     if not all(torch.equal(it.to(dtype).double(), it) for it in (left, right)):
-        return False
+        return None
     # The two Gram matrices give the product's norm without a matrix of the weight's size.
-    square_norm = ((left.T @ left) * (right @ right.T)).sum()
-    tolerance = max(torch.finfo(dtype).eps, _MIN_PRODUCT_TOLERANCE)
-    return bool(square_norm <= (tolerance * left.norm() * right.norm()) ** 2 / len(right))
+    left_gram, right_gram = left.T @ left, right @ right.T
+    left_mean, left_variance = _predict_rounding_error(left.T, right_gram, dtype)
+    right_mean, right_variance = _predict_rounding_error(right, left_gram, dtype)
+    tolerance = (_MIN_PRODUCT_TOLERANCE * left.norm() * right.norm()) ** 2 / len(right)
+    excess = float((left_gram * right_gram).sum() - tolerance) - left_mean - right_mean
+    return excess, left_variance + right_variance
+
+
+def _has_zero_products(layers: Iterable[Any], adapter: str) -> bool:
+    """Return whether the initial rounding of the factors explains the products of all `layers`."""
+    excess = variance = 0.0
+    for layer in layers:
+        if (measurement := _measure_product(layer, adapter)) is None:
+            return False
+        excess, variance = excess + measurement[0], variance + measurement[1]
+    return excess <= _MAX_DEVIATION_COUNT * math.sqrt(variance)
 
 
 def _has_initial_orthogonal_factors(model: Any, adapter: str) -> bool:
@@ -93,7 +125,7 @@ def _has_initial_orthogonal_factors(model: Any, adapter: str) -> bool:
     return (
         not _has_absolute_values(model, adapter)
         and all(re.search(r"\.lora_[AB]\..*weight$", name) for name in names)
-        and all(_has_zero_product(layer, adapter) for layer in layers)
+        and _has_zero_products(layers, adapter)
     )
 
 

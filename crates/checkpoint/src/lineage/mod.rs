@@ -11,7 +11,7 @@ use mergemesh_api::TensorSample;
 use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
 
 pub use self::regression::Comparison;
-use crate::names::is_buffer;
+use crate::names::{has_suffix, is_buffer, is_running_statistic};
 
 const MAX_TENSOR_COUNT: usize = 256;
 const VALUE_COUNT: u64 = 1 << 16;
@@ -126,6 +126,12 @@ impl Sample {
         self
     }
 
+    pub fn scale_values(mut self, factor: f64) -> Self {
+        let values = self.0.values_mut().flat_map(|run| &mut run.values);
+        values.for_each(|value| *value *= factor as f32);
+        self
+    }
+
     /// Returns whether the samples fail to exclude that this delta continues the run of the delta `earlier`.
     /// A continuation of an earlier checkpoint of that run has a lower slope, but a high correlation.
     pub fn may_contain(&self, earlier: &Self) -> bool {
@@ -133,9 +139,30 @@ impl Sample {
         comparison.may_be_parent() || comparison.may_be_same_run()
     }
 
+    /// Like [`Self::may_contain`], but false if this delta is too large for the samples to tell.
+    pub fn evidently_contains(&self, earlier: &Self) -> bool {
+        let comparison = Comparison::new(self, earlier);
+        comparison.is_related_continuation() || comparison.may_be_same_run()
+    }
+
     pub fn into_tensors(self) -> Vec<TensorSample> {
         self.0.into_values().collect()
     }
+}
+
+/// Returns whether a checkpoint's `delta` has the tensors of a merged LoRA adapter: it omits a matrix
+/// of `base`, and changes no vector besides biases and running statistics.
+pub fn may_be_merged_adapter(delta: &Layout, base: &Layout) -> bool {
+    let is_adaptable = |it: &Tensor| {
+        it.shape.len() > 1 || has_suffix(&it.name, "bias") || is_running_statistic(&it.name)
+    };
+    let is_frozen_matrix = |it: &Tensor| {
+        it.shape.len() > 1
+            && it.dtype.to_float().is_some()
+            && !is_buffer(&it.name)
+            && delta.find_tensor(&it.name).is_none()
+    };
+    delta.get_tensors().iter().all(is_adaptable) && base.get_tensors().iter().any(is_frozen_matrix)
 }
 
 /// A checkpoint whose parent is sought.
@@ -183,6 +210,22 @@ impl SampledCheckpoint {
         !self.base.0.is_empty() && *model == self.base
     }
 
+    /// Returns whether nine tenths of the values are within one rounding step of the base's. The
+    /// rounding of a merge then hides the correlation with its contributions.
+    pub fn is_within_rounding(&self) -> bool {
+        // The largest distance between adjacent values, relative to their magnitude.
+        let max_step: f32 = match self.dtype {
+            FloatDtype::BF16 => 1.0 / 128.0,
+            FloatDtype::F16 => 1.0 / 1024.0,
+            FloatDtype::F32 => return false,
+        };
+        let flags = self.base.combine_values(&self.delta, |base, delta| {
+            f32::from(delta.abs() <= base.abs() * max_step)
+        });
+        let flags = || flags.0.values().flat_map(|run| &run.values);
+        10 * flags().filter(|&&it| it > 0.0).count() >= 9 * flags().count()
+    }
+
     /// Returns whether the deltas that `comparison` excludes explain every sampled change of `model`.
     /// The comparison lacks the tensors that the checkpoint has left unchanged.
     pub fn has_no_other_change(&self, model: &Sample, comparison: &Comparison) -> bool {
@@ -194,10 +237,13 @@ impl SampledCheckpoint {
             && (self.equals_base(model) || comparison.is_merge_explained())
     }
 
-    /// Compares the checkpoint with a version's `model`, as a training in its type would load it.
+    /// Returns the delta of a version's `model`, as a training in the checkpoint's type would load it.
+    pub fn subtract_base(&self, model: &Sample) -> Sample {
+        model.combine_values(&self.base, |value, base| round_value(self.dtype, value) - base)
+    }
+
     pub fn compare_with(&self, model: &Sample) -> Comparison {
-        let subtract_base = |value, base| round_value(self.dtype, value) - base;
-        self.compare_with_delta(&model.combine_values(&self.base, subtract_base))
+        self.compare_with_delta(&self.subtract_base(model))
     }
 
     /// Returns a uniform offset and the direction of weight decay, which unrelated updates can share.

@@ -16,6 +16,8 @@ const MIN_EVIDENT_CORRELATION: f64 = 0.45;
 /// Real adapters had at least 0.58 if restored, and at most 0.46 if new and trained on other batches;
 /// see `journal/run-starts.md`.
 const MIN_SAME_RUN_CORRELATION: f64 = 0.5;
+/// Real adapters with another seed or another text had at most 0.21, at any slope.
+const MIN_RELATED_CORRELATION: f64 = 0.25;
 /// A model is no start of a checkpoint whose slope is `EXCLUSION_ERROR_COUNT` standard errors
 /// below this one. Real continuations had at least 0.99; see `journal/lineage.md`.
 const MAX_EXCLUDED_SLOPE: f64 = 0.75;
@@ -135,6 +137,11 @@ impl Comparison {
         self.fit_residuals().is_some_and(|fit| fit.is_significant() && fit.slope >= min_slope)
     }
 
+    /// Returns whether the delta has as much of the merged one as a continuation has.
+    pub fn has_continuation_slope(&self) -> bool {
+        self.has_slope(MAX_EXCLUDED_SLOPE)
+    }
+
     /// Returns whether the merged delta, at any positive scale, is much of the delta.
     pub fn is_evidently_correlated(&self) -> bool {
         self.find_significant_correlation() >= MIN_EVIDENT_CORRELATION
@@ -143,6 +150,12 @@ impl Comparison {
     /// Returns whether the two deltas correlate like two checkpoints of one run.
     pub(super) fn may_be_same_run(&self) -> bool {
         self.find_significant_correlation() >= MIN_SAME_RUN_CORRELATION
+    }
+
+    /// Returns whether the delta has the merged one once, and correlates more than unrelated runs do.
+    pub(super) fn is_related_continuation(&self) -> bool {
+        self.has_continuation_slope()
+            && self.find_significant_correlation() >= MIN_RELATED_CORRELATION
     }
 
     /// Returns 0 unless the slope is significant.

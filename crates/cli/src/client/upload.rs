@@ -13,6 +13,7 @@ use mergemesh_api::{
 };
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
+    may_be_merged_adapter,
 };
 use mergemesh_client::{BaseReference, Client, ClientError, Freshness, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
@@ -24,8 +25,8 @@ use super::{
     base_copy::BaseCopy,
     norm::compute_suspect_norm,
     parent::{
-        Evidence, Lineage, MarkCheck, Parent, PoolBase, PoolBases, check_restored_factors,
-        check_restored_weights, find_delta_lineage, list_earlier_payloads, push_unless_inherited,
+        Evidence, FoldCheck, Lineage, MarkCheck, Parent, PoolBase, PoolBases, find_delta_lineage,
+        list_earlier_payloads, push_unless_inherited,
     },
 };
 use crate::{
@@ -98,7 +99,7 @@ struct Pusher<'a> {
     is_cache_trusted: bool,
     /// See [`PushParameters::earlier_payloads`].
     earlier_payloads: Option<IdList>,
-    mark_check: Option<MarkCheck>,
+    mark_check: MarkCheck,
 }
 
 impl Pusher<'_> {
@@ -232,7 +233,21 @@ impl Pusher<'_> {
             (None, Some(it)) => (it.reader.get_layout().clone(), &it.reader),
             (None, None) => return Ok(None),
         };
-        Ok(Some(PoolBase { hash: self.reference.hash, layout, reader: reader.clone(), mark }))
+        let (reference, folds) = (self.reference.clone(), self.state.bases.list_folds());
+        Ok(Some(PoolBase { reference, layout, reader: reader.clone(), mark, folds }))
+    }
+
+    async fn create_fold_check(&self, lineage: &Lineage, upload: &Upload) -> Result<FoldCheck> {
+        let MarkCheck { checks_factors, checks_weights, base_mark } = self.mark_check;
+        let base = match checks_weights {
+            true => self.describe_base(lineage.get_parent(), base_mark).await?,
+            false => None,
+        };
+        // A full fine-tune has no random factor, so it resembles its folded delta in every round.
+        let delta = upload.get_source().get_layout();
+        let may_be_adapter = self.source.is_adapter()
+            || base.as_ref().is_some_and(|it| may_be_merged_adapter(delta, &it.layout));
+        Ok(FoldCheck { may_have_restored_factors: checks_factors && may_be_adapter, base })
     }
 
     async fn prepare_conversion(
@@ -324,31 +339,16 @@ impl Pusher<'_> {
         }
         // The result of a conversion is a delta, whatever its values are.
         parameters.force = self.input.arguments.force || report.is_some();
-        match self.mark_check.take() {
-            Some(MarkCheck::Factors) => {
-                check_restored_factors(client, pool, parameters, &upload).await?;
-            }
-            Some(MarkCheck::Weights { base_mark }) => {
-                if let Some(base) = self.describe_base(lineage.get_parent(), base_mark).await? {
-                    check_restored_weights(client, pool, parameters, &upload, &base).await?;
-                }
-            }
-            None => {}
-        }
+        let fold_check = self.create_fold_check(&lineage, &upload).await?;
         let (response, uploaded_size) = match lineage {
-            Lineage::Undeclared { marked_version, is_marked, base_mark } => {
-                let base = self.describe_base(None, base_mark).await?;
-                push_unless_inherited(
-                    client,
-                    pool,
-                    parameters,
-                    upload,
-                    (marked_version, is_marked),
-                    base,
-                )
-                .await?
+            Lineage::Undeclared { marked_version, is_marked } => {
+                let mark = (marked_version, is_marked);
+                push_unless_inherited(client, pool, parameters, upload, mark, fold_check).await?
             }
-            _ => client.push_upload(pool, parameters, &upload).await?,
+            _ => {
+                fold_check.check_upload(client, pool, parameters, &upload).await?;
+                client.push_upload(pool, parameters, &upload).await?
+            }
         };
         Ok(PushedInput { response, uploaded_size, report })
     }
@@ -375,7 +375,7 @@ pub async fn push_input(
         base,
         is_cache_trusted: true,
         earlier_payloads: None,
-        mark_check: None,
+        mark_check: MarkCheck::default(),
     };
     let result = pusher.push_input(&mut parameters).await;
     // A wrong base explains any failure, and no node has accepted an upload that depends on one.

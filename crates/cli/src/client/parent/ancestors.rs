@@ -49,6 +49,15 @@ impl PoolBases {
         self.ancestors.iter().any(|it| it.folded_base_hash.is_some_and(|hash| hash != it.base_hash))
     }
 
+    /// Lists the folds that have changed a base other than the pool's, the latest first.
+    pub fn list_folds(&self) -> Vec<Ancestor> {
+        let is_fold = |it: &&Ancestor| {
+            it.folded_base_hash.is_some_and(|hash| hash != it.base_hash)
+                && it.base_hash != self.base_hash
+        };
+        self.ancestors.iter().filter(is_fold).cloned().collect()
+    }
+
     /// Iterates over the digests of the versions whose tensors are a base's, with that base's hash.
     fn iter_bases(&self) -> impl Iterator<Item = (Hash, Hash)> {
         let empty = self.ancestors.iter().map(|it| (compute_base_digest(it), it.base_hash));

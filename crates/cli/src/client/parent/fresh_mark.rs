@@ -2,7 +2,7 @@
 //! its latest pull, and then restores the weights or the LoRA factors of an earlier round.
 
 use anyhow::{Result, bail};
-use mergemesh_api::{ParentQuery, PoolAddress, PushParameters};
+use mergemesh_api::{ParentQuery, ParentResponse, PoolAddress, PushParameters};
 use mergemesh_checkpoint::{CheckpointError, Sample};
 use mergemesh_client::{Client, Upload};
 
@@ -20,38 +20,48 @@ pub(super) fn create_parent_query(
     Ok((sample, ParentQuery { set_digest: None, tensors, slot, replaces }))
 }
 
-/// Fails unless a sample excludes that the LoRA factors of `upload` continue their slot's folded ones.
-pub async fn check_restored_factors(
-    client: &Client,
-    pool: &PoolAddress,
-    parameters: &PushParameters,
-    upload: &Upload,
-) -> Result<()> {
-    let (_, query) = create_parent_query(upload, parameters)?;
-    let response = client.find_parent(pool, &query).await?;
-    if response.may_repeat_folded {
-        let cause = match response.lacks_folded_payload {
-            true => {
-                "it may have been loaded onto its model after an earlier training (the node cannot compare it with its slot's folded delta, whose round was deleted or purged)"
-            }
-            false => {
-                "it may have been loaded onto its model after an earlier training (it resembles its slot's folded delta, as does a new adapter with the same seed and similar data)"
-            }
-        };
-        bail!(describe_unknown_round("the adapter", cause));
-    }
-    Ok(())
+/// Compares an input with the rounds that the pool's base contains.
+pub struct FoldCheck {
+    /// Whether the input may be an adapter, or the merge of one, whose factors nothing has checked
+    /// before their training. Restored factors repeat a folded delta.
+    pub may_have_restored_factors: bool,
+    /// `None` unless the input has weights. Restored ones cancel the other teams' folded deltas.
+    pub base: Option<PoolBase>,
 }
 
-/// Fails if the delta of `upload` reverts the model of `base` to the base of an earlier round.
-pub async fn check_restored_weights(
-    client: &Client,
-    pool: &PoolAddress,
-    parameters: &PushParameters,
-    upload: &Upload,
-    base: &PoolBase,
-) -> Result<()> {
-    let (sample, query) = create_parent_query(upload, parameters)?;
-    let response = client.find_parent(pool, &query).await?;
-    base.check_previous_base(client, &sample, response.folded_samples).await
+impl FoldCheck {
+    pub(super) async fn check_response(
+        &self,
+        client: &Client,
+        delta: &Sample,
+        response: ParentResponse,
+    ) -> Result<()> {
+        let ParentResponse { may_repeat_folded, lacks_folded_payload, .. } = response;
+        if let Some(base) = &self.base {
+            base.check_previous_base(client, delta, response).await?;
+        } else if self.may_have_restored_factors && lacks_folded_payload {
+            let cause = "it may have been loaded onto its model after an earlier training (the node cannot compare it with its team's folded delta, whose round was deleted or purged)";
+            bail!(describe_unknown_round("the adapter", cause));
+        }
+        if self.may_have_restored_factors && may_repeat_folded {
+            let cause = "it may have been loaded onto its model after an earlier training (it resembles its slot's folded delta or another of its team, as does a new adapter with the same seed and similar data)";
+            bail!(describe_unknown_round("the adapter", cause));
+        }
+        Ok(())
+    }
+
+    /// Fails unless a sample excludes that `upload` continues a checkpoint of an earlier round.
+    pub async fn check_upload(
+        &self,
+        client: &Client,
+        pool: &PoolAddress,
+        parameters: &PushParameters,
+        upload: &Upload,
+    ) -> Result<()> {
+        if !self.may_have_restored_factors && self.base.is_none() {
+            return Ok(());
+        }
+        let (sample, query) = create_parent_query(upload, parameters)?;
+        self.check_response(client, &sample, client.find_parent(pool, &query).await?).await
+    }
 }

@@ -19,7 +19,7 @@ use mergemesh_types::Hash;
 use tokio::task::spawn_blocking;
 
 use super::{
-    Parent, PoolBase, PoolBases, find_model_hash, find_origin_digest, find_pulled_model,
+    FoldCheck, Parent, PoolBases, find_model_hash, find_origin_digest, find_pulled_model,
     fresh_mark::create_parent_query,
     is_in_snapshot, is_unavailable_version, read_metadata_digest, read_set_digest,
     selection::{ParentKind, Selection, create_refusal},
@@ -33,11 +33,16 @@ use crate::client::{
 /// start before the training.
 const CHECKED_START_NAME: &str = "mergemesh_checked_start";
 
-/// The check that an input needs if no declaration names its start, since its mark may be newer than
-/// its tensors. [`Lineage::Undeclared`] includes that of the weights.
-pub enum MarkCheck {
-    Factors,
-    Weights { base_mark: Option<Hash> },
+/// The checks that an input needs if no declaration names its start, since its mark may be newer than
+/// its tensors.
+#[derive(Clone, Copy, Default)]
+pub struct MarkCheck {
+    /// Whether LoRA factors, also merged ones, are compared with the team's folded deltas.
+    pub checks_factors: bool,
+    /// Whether weights are compared with the bases of earlier rounds.
+    pub checks_weights: bool,
+    /// The mark in the config of the pool's base.
+    pub base_mark: Option<Hash>,
 }
 
 /// What an input was trained from.
@@ -50,7 +55,6 @@ pub enum Lineage {
         marked_version: Option<Hash>,
         /// Whether the input names any version, including the base.
         is_marked: bool,
-        base_mark: Option<Hash>,
     },
     Version(Parent),
     /// The version from which LoRA factors or a delta were trained. It guards their slot, and is not subtracted.
@@ -97,7 +101,8 @@ pub struct Evidence<'a> {
     has_unmarked_values: bool,
     /// Whether LoRA factors have no record of their start, and their slot may have a folded run.
     may_repeat_folded_run: bool,
-    /// Whether the slot of LoRA factors may have a folded run, and nothing has seen their start.
+    /// Whether the base may have a folded run of the team, and nothing has seen the start of the input's
+    /// LoRA factors, if it has any.
     may_be_restored: bool,
 }
 
@@ -193,11 +198,12 @@ impl<'a> Evidence<'a> {
             read_metadata_digest(&source.list_shard_paths()[0], VERSION_KEY).map(normalize);
         let has_commit = (adapted_version.as_ref())
             .is_some_and(|(_, it)| has_declared_commit(&source.list_shard_paths()[0], it));
-        let may_have_folded_run = has_only_factors && has_slot && bases.has_folded_training();
+        let may_have_folded_run = has_slot && bases.has_folded_training();
         Ok(Self {
             may_be_restored: may_have_folded_run
                 && !source.list_shard_paths()[0].with_file_name(CHECKED_START_NAME).exists(),
             may_repeat_folded_run: may_have_folded_run
+                && has_only_factors
                 && config_mark.filter(is_version).is_none()
                 && !has_commit,
             client,
@@ -243,18 +249,25 @@ impl<'a> Evidence<'a> {
         self,
         parent: Option<&str>,
         is_forced: bool,
-    ) -> Result<(Lineage, Option<MarkCheck>)> {
+    ) -> Result<(Lineage, MarkCheck)> {
         let Self { client, pool, bases, base_mark, .. } = self;
-        let factor_check = self.may_be_restored.then_some(MarkCheck::Factors);
+        let factor_check =
+            MarkCheck { checks_factors: self.may_be_restored, checks_weights: false, base_mark };
+        let (weight_check, no_check) =
+            (MarkCheck { checks_weights: true, ..factor_check }, MarkCheck::default());
+        let has_weights = !self.has_only_factors;
         let Some(text) = parent else {
-            return Ok((self.assume_base(is_forced).await?, factor_check));
+            let lineage = self.assume_base(is_forced).await?;
+            return Ok(match lineage {
+                Lineage::Undeclared { .. } => (lineage, weight_check),
+                _ => (lineage, if has_weights { no_check } else { factor_check }),
+            });
         };
         let selection = Selection::resolve(client, pool, bases, text).await?;
         let is_movable = selection.kind == ParentKind::Movable;
-        let has_weights = !self.has_only_factors;
         let lineage = self.confirm_parent(selection, is_forced).await?;
         if !is_movable {
-            return Ok((lineage, None));
+            return Ok((lineage, no_check));
         } else if !has_weights || (base_mark.is_none() && !bases.has_earlier_base()) {
             return Ok((lineage, factor_check));
         }
@@ -263,7 +276,7 @@ impl<'a> Evidence<'a> {
             Some(it) => find_model_hash(client, pool, it).await? == Err(ErrorCode::VersionNotFound),
             None => false,
         };
-        Ok((lineage, (!is_late).then_some(MarkCheck::Weights { base_mark })))
+        Ok((lineage, if is_late { no_check } else { weight_check }))
     }
 
     /// Returns the lineage of an input whose `--parent` names `selection`.
@@ -365,7 +378,7 @@ impl<'a> Evidence<'a> {
             bail!(describe_inheritance(&format!("was trained from version {set_digest} ({code})")));
         }
         let is_marked = mark.or(self.header_version).is_some();
-        Ok(Lineage::Undeclared { marked_version, is_marked, base_mark: self.base_mark })
+        Ok(Lineage::Undeclared { marked_version, is_marked })
     }
 }
 
@@ -405,9 +418,13 @@ async fn is_repetition(
     Ok(client.find_revision_state(pool, &hash.map_err(CheckpointError::from)?, 0).await?.is_some())
 }
 
-/// Describes a version that no sample can exclude as the start of an unmarked input.
-fn describe_unexcluded_start(response: &ParentResponse) -> Option<String> {
-    if response.may_have_retracted {
+/// Describes a version that no sample excludes as the start, and that the node cannot sample.
+fn describe_unexcluded_start(response: &ParentResponse, is_marked: bool) -> Option<String> {
+    if let Some(id) = response.deactivated_contribution {
+        return Some(format!("a version with the deactivated contribution {id}"));
+    } else if is_marked {
+        return None;
+    } else if response.may_have_retracted {
         return Some("a version with a retracted contribution".to_owned());
     }
     Some(format!("version {}, whose change is outside the sample", response.unsampled_version?))
@@ -421,7 +438,7 @@ pub async fn push_unless_inherited(
     parameters: &PushParameters,
     upload: Upload,
     (set_digest, is_marked): (Option<Hash>, bool),
-    base: Option<PoolBase>,
+    fold_check: FoldCheck,
 ) -> Result<(PushResponse, u64)> {
     let delta = upload.get_source().clone();
     let (sample, query) = create_parent_query(&upload, parameters)?;
@@ -431,7 +448,7 @@ pub async fn push_unless_inherited(
     let mut sender = Some(sender);
     let check_lineage = async {
         let response = client.find_parent(pool, &query).await?;
-        let unexcluded_start = describe_unexcluded_start(&response).filter(|_| !is_marked);
+        let unexcluded_start = describe_unexcluded_start(&response, is_marked);
         let is_new = (unexcluded_start.is_some() || response.parent_unless_duplicate.is_some())
             && response.parent.is_none()
             && !is_repetition(client, pool, delta).await?;
@@ -448,9 +465,7 @@ pub async fn push_unless_inherited(
                 "has no record of its start, which may be {start}"
             )));
         }
-        if let Some(base) = &base {
-            base.check_previous_base(client, &sample, response.folded_samples).await?;
-        }
+        fold_check.check_response(client, &sample, response).await?;
         let _ = sender.take().map(|sender| sender.send(()));
         Ok(())
     };

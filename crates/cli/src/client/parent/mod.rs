@@ -25,7 +25,7 @@ use mergemesh_types::Hash;
 pub(super) use self::{
     ancestors::PoolBases,
     earlier_payloads::list_earlier_payloads,
-    fresh_mark::{check_restored_factors, check_restored_weights},
+    fresh_mark::FoldCheck,
     lineage::{
         Evidence, Lineage, MarkCheck, find_delta_lineage, has_absolute_values,
         push_unless_inherited,

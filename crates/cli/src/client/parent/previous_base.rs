@@ -4,21 +4,27 @@
 use std::{collections::HashSet, io, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use mergemesh_api::{ApiError, ErrorCode, LogParameters, PoolAddress, TensorSample};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use mergemesh_api::{Ancestor, ApiError, ErrorCode, LogParameters, ParentResponse, PoolAddress};
 use mergemesh_checkpoint::{Sample, SampledCheckpoint};
-use mergemesh_client::Client;
+use mergemesh_client::{BaseReference, Client, ClientError};
 use mergemesh_codec::compute_payload_hash;
 use mergemesh_merge::create_model_layout;
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Layout};
 use mergemesh_types::{Hash, get_chunk_range};
 use tokio::{task::spawn_blocking, time::timeout};
 
-use super::find_model_hash;
+use super::{find_model_hash, lineage::describe_unknown_round};
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Another pool's base may be pending on the node, which must not block this pool's pushes.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node may have to ask its peers for the base of each deleted round.
+const MAX_DELETED_FOLD_COUNT: usize = 4;
 /// Each compared version costs one hash of the whole model.
 const MAX_HASHED_SIZE: u64 = 16 << 30;
 const MAX_HASHED_VERSION_COUNT: u64 = 1000;
@@ -50,16 +56,38 @@ impl ChunkSource for ModelFile<'_> {
 
 /// The base of the pool that receives a push.
 pub struct PoolBase {
-    pub hash: Hash,
+    pub reference: BaseReference,
     pub layout: Layout,
     /// The model that the push subtracts: this base, or a version of its pool.
     pub reader: Arc<CheckpointReader>,
     /// The mark in its config.
     pub mark: Option<Hash>,
+    /// The ancestors whose versions were folded, the latest first.
+    pub folds: Vec<Ancestor>,
+}
+
+fn describe_reverted_version(set_digest: Hash, name: &str) -> ApiError {
+    let message = format!(
+        "the pool's base contains version {set_digest} of pool {name}, but the input seems to be trained from the base of {name}, so its delta would cancel that version's contributions; name its start with --parent, which takes the name of an ancestor or PATH@DIGEST of a pulled copy, or push it to {name}. If it started from this pool's base, pass --parent base"
+    );
+    ApiError::new(ErrorCode::InvalidPayload, message)
 }
 
 impl PoolBase {
-    /// Samples the base of `pool` at the positions of `delta`, if it has this layout and other values.
+    /// Samples the base `other`, which has this layout, at the positions of `delta`.
+    async fn fetch_sample(
+        &self,
+        client: &Client,
+        other: &BaseReference,
+        delta: &Sample,
+    ) -> Result<Sample, ClientError> {
+        let requests = stream::iter(delta.list_byte_ranges(&self.layout))
+            .map(|range| client.fetch_base_range(other, range));
+        let runs: Vec<_> = requests.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        Ok(delta.decode_byte_ranges(&self.layout, &runs))
+    }
+
+    /// Samples the base of `pool`, if it has this layout, and is neither this base nor that of a fold.
     async fn fetch_other_sample(
         &self,
         client: &Client,
@@ -67,17 +95,43 @@ impl PoolBase {
         delta: &Sample,
     ) -> Result<Option<Sample>> {
         let other = client.get_base_reference(pool).await?;
-        if other.hash == self.hash {
+        if other.hash == self.reference.hash
+            || self.folds.iter().any(|it| it.base_hash == other.hash && !it.deleted)
+            || client.fetch_base_layout(&other).await? != self.layout
+        {
             return Ok(None);
         }
-        let layout = client.fetch_base_layout(&other).await?;
-        if layout != self.layout {
-            return Ok(None);
-        }
-        let requests = stream::iter(delta.list_byte_ranges(&layout))
-            .map(|range| client.fetch_base_range(&other, range));
-        let runs: Vec<_> = requests.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
-        Ok(Some(delta.decode_byte_ranges(&layout, &runs)))
+        Ok(Some(self.fetch_sample(client, &other, delta).await?))
+    }
+
+    /// Samples the bases of the existing folds and of the latest deleted ones. The fold that has
+    /// resulted in this base gives `None` only if no node retains its base, and the others at any error.
+    async fn fetch_fold_samples(
+        &self,
+        client: &Client,
+        delta: &Sample,
+    ) -> Result<Vec<(&Ancestor, Option<Sample>)>> {
+        let (existing, deleted): (Vec<_>, Vec<_>) = self.folds.iter().partition(|it| !it.deleted);
+        let folds = existing.into_iter().chain(deleted.into_iter().take(MAX_DELETED_FOLD_COUNT));
+        let requests = folds.map(async |fold| {
+            let base = self.reference.for_ancestor(fold.base_hash);
+            let request = self.fetch_sample(client, &base, delta);
+            if !self.is_previous_round(fold) {
+                return Ok((
+                    fold,
+                    timeout(SAMPLE_TIMEOUT, request).await.ok().and_then(Result::ok),
+                ));
+            }
+            match request.await {
+                Err(error) if error.get_code() == Some(ErrorCode::VersionGone) => Ok((fold, None)),
+                result => Ok((fold, Some(result?))),
+            }
+        });
+        try_join_all(requests).await
+    }
+
+    fn is_previous_round(&self, fold: &Ancestor) -> bool {
+        fold.folded_base_hash == Some(self.reference.hash)
     }
 
     /// Returns the version of `pool` that this base's mark names, or a recent one with its bytes.
@@ -104,41 +158,58 @@ impl PoolBase {
         Ok(None)
     }
 
-    /// Fails if this base is a version of another pool, and `delta` reverts it to that pool's base.
-    /// A checkpoint that continues one of `folded_samples` reverts only the version's other contributions.
+    /// Fails if this base is a version of another pool, and `delta` reverts it to that pool's base, or
+    /// if the data for that comparison is deleted. A checkpoint that continues one of the folded
+    /// samples of `response` reverts only the version's other contributions.
     pub(super) async fn check_previous_base(
         &self,
         client: &Client,
         delta: &Sample,
-        folded_samples: Vec<Vec<TensorSample>>,
+        response: ParentResponse,
     ) -> Result<()> {
-        let folded_deltas = Vec::from_iter(folded_samples.into_iter().map(Sample::from_iter));
+        let folded_deltas =
+            Vec::from_iter(response.folded_samples.into_iter().map(Sample::from_iter));
         let base_sample = Sample::read(&*self.reader, self.reader.get_layout())?;
         let checkpoint = SampledCheckpoint::new(base_sample, delta);
-        let find_reverted_version = async |pool: PoolAddress| {
-            // An error of another pool only weakens the check.
-            let request = self.fetch_other_sample(client, &pool, delta);
-            let sample = timeout(SAMPLE_TIMEOUT, request).await.ok()?.ok()?;
-            let comparison = checkpoint.compare_with(&sample?);
+        let is_reverted_to = |other_base: &Sample| {
+            let comparison = checkpoint.compare_with(other_base);
             // Together, the team's deltas may explain the whole version.
             let reverts_others = |folded_delta: &[Sample]| {
                 let mut comparison = comparison.clone();
                 comparison.exclude_deltas(folded_delta);
                 comparison.contains_model_once()
             };
-            (comparison.contains_model_once() || folded_deltas.chunks(1).any(reverts_others))
-                .then_some(())?;
+            comparison.contains_model_once() || folded_deltas.chunks(1).any(reverts_others)
+        };
+        let mut lacks_evidence = response.lacks_folded_payload;
+        for (fold, sample) in self.fetch_fold_samples(client, delta).await? {
+            match sample {
+                Some(sample) if is_reverted_to(&sample) => {
+                    bail!(describe_reverted_version(fold.set_digest, &fold.pool));
+                }
+                Some(_) => {}
+                None => lacks_evidence |= self.is_previous_round(fold),
+            }
+        }
+        // A job restores its latest checkpoint, which is of this round once its slot has one.
+        if lacks_evidence && !response.has_run_from_base {
+            let cause = "its weights may have been restored after the pull (the node cannot compare it with an earlier round, whose base or folded delta is deleted)";
+            bail!(describe_unknown_round("the checkpoint", cause));
+        }
+        let find_reverted_version = async |pool: PoolAddress| {
+            // An error of another pool only weakens the check.
+            let request = self.fetch_other_sample(client, &pool, delta);
+            let sample = timeout(SAMPLE_TIMEOUT, request).await.ok()?.ok()?;
+            sample.filter(is_reverted_to)?;
             self.find_version(client, &pool).await.ok()?
         };
         let mut pools = client.list_pools().await?.pools;
         pools.retain(|pool| pool.base_size == self.layout.get_size());
         let searches = pools.iter().map(|pool| find_reverted_version(pool.get_address()));
         for (pool, version) in pools.iter().zip(join_all(searches).await) {
-            let (Some(set_digest), name) = (version, &pool.pool) else { continue };
-            let message = format!(
-                "the pool's base contains version {set_digest} of pool {name}, but the input seems to be trained from the base of {name}, so its delta would cancel that version's contributions; name its start with --parent, which takes the name of an ancestor or PATH@DIGEST of a pulled copy, or push it to {name}. If it started from this pool's base, pass --parent base"
-            );
-            bail!(ApiError::new(ErrorCode::InvalidPayload, message));
+            if let Some(set_digest) = version {
+                bail!(describe_reverted_version(set_digest, &pool.pool));
+            }
         }
         Ok(())
     }

@@ -13,7 +13,6 @@ use mergemesh_api::{
 };
 use mergemesh_checkpoint::{CONFIG_NAME, Source};
 use mergemesh_client::{BaseReference, Client};
-use mergemesh_merge::compute_set_digest;
 use mergemesh_types::Hash;
 
 use super::{read_version_digest, store_pool_files};
@@ -48,6 +47,9 @@ pub struct ForkArguments {
     /// Carry the contributions onto the base of this pool
     #[arg(long, value_name = "POOL", group = "new_base")]
     base_pool: Option<String>,
+    /// Declare that the new base was not trained from the version, although a sample resembles it
+    #[arg(long, requires = "new_base", conflicts_with = "fold")]
+    independent_base: bool,
     #[command(flatten)]
     recipe: RecipeArguments,
     #[command(flatten)]
@@ -63,34 +65,6 @@ async fn fetch_config(client: &Client, pool: &PoolAddress) -> Result<Option<Vec<
     let directory = create_cache_directory()?.join(FILE_DIRECTORY);
     let paths = client.fetch_files(pool, &files, &BTreeMap::new(), &directory).await?;
     Ok(Some(fs::read(&paths[CONFIG_NAME])?))
-}
-
-/// Returns whether `mark` names only a base that has no origin in the fleet: it is the empty version of
-/// a pool without ancestors, whose config has no mark or another such one.
-async fn is_original_base(client: &Client, mut mark: Hash) -> Result<bool> {
-    let mut pools = client.list_pools().await?.pools;
-    loop {
-        // A fork onto that base has the same empty version, but the config of its source or of a pull.
-        let has_mark = |it: &mut PoolSummary| {
-            it.ancestors.is_empty() && compute_set_digest(&it.recipe_hash, &[]) == mark
-        };
-        let named_pools = Vec::from_iter(pools.extract_if(.., has_mark));
-        if named_pools.is_empty() {
-            return Ok(false);
-        }
-        let mut base_marks = BTreeSet::new();
-        for pool in named_pools {
-            // The canonical form of a base omits the digest of its header.
-            let Some(config) = fetch_config(client, &pool.get_address()).await? else {
-                return Ok(false);
-            };
-            base_marks.extend(find_mark(&config));
-        }
-        match (base_marks.pop_first(), base_marks.is_empty()) {
-            (Some(base_mark), true) => mark = base_mark,
-            (base_mark, _) => return Ok(base_mark.is_none()),
-        }
-    }
 }
 
 /// Returns a version that the base of `pool` is or was trained from, preferably one of `source`.
@@ -127,7 +101,17 @@ async fn fetch_base_mark(
 }
 
 pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output) -> Result<()> {
-    let ForkArguments { pool, new: name, version, fold, base, base_pool, recipe, wait } = arguments;
+    let ForkArguments {
+        pool,
+        new: name,
+        version,
+        fold,
+        base,
+        base_pool,
+        independent_base,
+        recipe,
+        wait,
+    } = arguments;
     let base = base.as_deref().map(Source::open_base).transpose()?;
     let file_paths = base.as_ref().map(Source::list_pool_files).transpose()?.unwrap_or_default();
     let base_pool = match base_pool {
@@ -136,19 +120,13 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
     };
     let source = resolve_generation(client, &pool).await?;
     let version = Some(resolve_version(client, &source, version).await?);
-    let mut base_version = match (&base, &base_pool) {
+    let base_version = match (&base, &base_pool) {
         (Some(base), _) => (find_origin_digest(client, &source, &base.list_shard_paths()[0])
             .await?)
             .or_else(|| read_version_digest(base)),
         (None, Some(pool)) => fetch_base_mark(client, &source, pool).await?,
         (None, None) => None,
     };
-    // The node suspects a recipe variant behind any digest that the source does not know.
-    if let Some(mark) = base_version
-        && is_original_base(client, mark).await?
-    {
-        base_version = None;
-    }
     let base = base.as_ref().map(PayloadFile::join_shards).transpose()?;
     let parameters = ForkParameters {
         name,
@@ -156,6 +134,7 @@ pub async fn fork_pool(client: &Client, arguments: ForkArguments, output: Output
         fold: fold.then_some(true),
         base_pool: base_pool.map(|it| it.to_string()),
         base_version,
+        independent_base: independent_base.then_some(true),
         omit_files: (!file_paths.is_empty()).then_some(true),
         recipe: recipe.into(),
         ..Default::default()

@@ -99,6 +99,10 @@ impl BaseContents<'_> {
         self.folds.iter().all(|fold| fold.contributions.is_empty())
     }
 
+    pub fn iter_payloads(&self) -> impl Iterator<Item = Hash> {
+        self.folds.iter().flat_map(|fold| fold.contributions.iter().map(|(hash, _)| *hash))
+    }
+
     /// Finds the contribution with this payload.
     pub fn find_payload(&self, payload_hash: Hash) -> Option<Overlap> {
         let revisions = (payload_hash, 0)..=(payload_hash, u32::MAX);

@@ -5,8 +5,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use mergemesh_api::PoolAddress;
 use mergemesh_checkpoint::Sample;
+use mergemesh_merge::Recipe;
 use mergemesh_tensor::Layout;
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, Weight};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -124,6 +125,12 @@ impl DownloadedVersions {
         let downloads = self.0.lock();
         Some(downloads.payloads[downloads.find_payload_index(pool_id, hash)?].clone())
     }
+}
+
+/// Returns the factor of a contribution with `weight` in a merge of `total_weight`, apart from trimming.
+pub(crate) fn compute_merge_factor(recipe: &Recipe, weight: Weight, total_weight: f64) -> f64 {
+    let divisor = if recipe.is_normalized() { total_weight } else { 1.0 };
+    recipe.get_lambda() * f64::from(weight.to_f32()) / divisor
 }
 
 /// Samples a base or a model. A read error gives an empty sample, which only weakens the search.

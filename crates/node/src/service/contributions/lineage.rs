@@ -68,7 +68,7 @@ enum ParentMatch {
 /// The samples that one search has read, by payload hash.
 type SampleCache = HashMap<Hash, Option<Sample>>;
 
-fn is_owner(set: &OrSet, team: &str, id: &Hash) -> bool {
+pub(super) fn is_owner(set: &OrSet, team: &str, id: &Hash) -> bool {
     set.get_tag(id).is_some_and(|tag| tag.decode_adds().any(|(_, add)| add.team == team))
 }
 
@@ -85,7 +85,7 @@ impl Node {
     }
 
     /// Lists the payloads of the team's latest pushes to its slots, one of which a run continues.
-    fn list_recent_payloads(&self, pool_id: &Hash, team: &str) -> Vec<Hash> {
+    pub(super) fn list_recent_payloads(&self, pool_id: &Hash, team: &str) -> Vec<Hash> {
         let state = self.read_state();
         let Some(set) = state.core.get_pools().get_pool(pool_id).map(|pool| &pool.contributions)
         else {
@@ -292,37 +292,45 @@ impl Node {
             }
         }
         let delta = Arc::new(Sample::from_iter(query.tensors));
+        let checkpoint = self.sample_checkpoint(address, pool_id, &delta).await?;
         let mut versions =
-            self.search_parent(address, pool_id, team, &delta, InputKind::Checkpoint).await?;
+            self.search_parent(address, pool_id, team, &checkpoint, InputKind::Checkpoint).await?;
         let target =
             PushParameters { slot: query.slot, replaces: query.replaces, ..Default::default() };
         // Any node may have served a retracted contribution, and this one has deleted its payload.
-        let mut may_have_retracted = self.read_set(address, &pool_id, |set| {
-            set.iter_teams().any(|(name, it)| name != team && it.counts.retracted > 0)
+        let [has_retracted, has_inactive] = self.read_set(address, &pool_id, |set| {
+            let counts = || set.iter_teams().filter(|it| it.0 != team).map(|it| it.1.counts);
+            [counts().any(|it| it.retracted > 0), counts().any(|it| it.inactive > 0)]
         })?;
-        let mut unsampled_version = versions.remove(&ParentMatch::UnsampledChange);
-        if (may_have_retracted || unsampled_version.is_some())
-            && self.has_run_from_base(address, pool_id, team, &target).await?
-        {
-            (may_have_retracted, unsampled_version) = (false, None);
-        }
+        let unsampled_version = versions.remove(&ParentMatch::UnsampledChange);
+        let has_fold = !self.read_state().core.get_pools().get_base_contents(&pool_id).is_empty();
+        let has_run_from_base =
+            (has_retracted || has_inactive || unsampled_version.is_some() || has_fold)
+                && self.has_run_from_base(address, pool_id, team, &target).await?;
+        let deactivated_contribution = match has_inactive && !has_run_from_base {
+            true => self.find_deactivated_training(address, pool_id, team, &checkpoint).await?,
+            false => None,
+        };
         let slot = self.read_set(address, &pool_id, |set| find_target_slot(set, team, &target))?;
         let [slot_hashes, other_hashes] = self.list_folded_payloads(&pool_id, team, slot.as_ref());
         let hashes = slot_hashes.iter().chain(&other_hashes);
         let samples =
             futures::future::join_all(hashes.map(|it| self.sample_payload(*it, &delta))).await;
-        let slot_samples = &samples[..slot_hashes.len()];
-        let lacks_folded_payload = slot_samples.first().is_some_and(Option::is_none);
-        let may_repeat_folded =
-            lacks_folded_payload || slot_samples.iter().flatten().any(|it| delta.may_contain(it));
+        let lacks_folded_payload = samples.first().is_some_and(Option::is_none);
+        // Most runs in another slot are new, and one with a larger learning rate excludes nothing.
+        let (slot_samples, other_samples) = samples.split_at(slot_hashes.len());
+        let may_repeat_folded = slot_samples.iter().flatten().any(|it| delta.may_contain(it))
+            || other_samples.iter().flatten().any(|it| delta.evidently_contains(it));
         Ok(ParentResponse {
             parent: versions.remove(&ParentMatch::Continuation),
-            may_have_retracted,
+            may_have_retracted: has_retracted && !has_run_from_base,
             parent_unless_duplicate: versions.remove(&ParentMatch::EqualSample),
-            unsampled_version,
+            unsampled_version: unsampled_version.filter(|_| !has_run_from_base),
             folded_samples: samples.into_iter().flatten().map(Sample::into_tensors).collect(),
             may_repeat_folded,
             lacks_folded_payload,
+            has_run_from_base,
+            deactivated_contribution,
             downloaded_versions,
         })
     }
@@ -345,6 +353,7 @@ impl Node {
             Sample::read(&*delta, &Layout::read(&*delta).ok()?).ok()
         };
         let Some(delta) = run_and_wait(read_sample).await else { return Ok(()) };
+        let delta = self.sample_checkpoint(address, pool_id, &delta).await?;
         let versions = self.search_parent(address, pool_id, team, &delta, InputKind::Delta).await?;
         let Some(parent) = versions.get(&ParentMatch::Continuation) else { return Ok(()) };
         let message = format!(
@@ -353,18 +362,27 @@ impl Node {
         Err(ApiError::new(ErrorCode::InvalidPayload, message))
     }
 
+    async fn sample_checkpoint(
+        &self,
+        address: &PoolAddress,
+        pool_id: Hash,
+        delta: &Sample,
+    ) -> Result<Arc<SampledCheckpoint>, ApiError> {
+        let layout = self.load_base_layout(address, pool_id).await?;
+        let base = sample_model(self.open_base(address).await?, layout).await;
+        Ok(Arc::new(SampledCheckpoint::new(base, delta)))
+    }
+
     /// Returns the most similar version for each kind of match. A continuation ends the search.
     async fn search_parent(
         &self,
         address: &PoolAddress,
         pool_id: Hash,
         team: &str,
-        delta: &Sample,
+        checkpoint: &Arc<SampledCheckpoint>,
         kind: InputKind,
     ) -> Result<BTreeMap<ParentMatch, Hash>, ApiError> {
         let layout = self.load_base_layout(address, pool_id).await?;
-        let base = sample_model(self.open_base(address).await?, layout.clone()).await;
-        let checkpoint = Arc::new(SampledCheckpoint::new(base, delta));
         let (mut compared_count, mut cache) = (0, SampleCache::new());
         let mut versions = BTreeMap::new();
         for (version, model) in
@@ -379,7 +397,7 @@ impl Node {
             own.splice(0..0, recent);
             compared_count += 1;
             let parent_match = self
-                .match_parent(pool_id, &checkpoint, model, (&own, &others), kind, &mut cache)
+                .match_parent(pool_id, checkpoint, model, (&own, &others), kind, &mut cache)
                 .await;
             if let Some(parent_match) = parent_match {
                 versions.entry(parent_match).or_insert(version.set_digest);

@@ -177,7 +177,7 @@ impl Node {
         let (pool_id, requester) = (self.resolve_pool(address).await?, create_requester(principal));
         let request = WriteRequest::Retract { pool_id, contribution_id, requester, conflict_id };
         let ack = self.synchronize_with_replicas(self.write(request)).await?;
-        let live_in = self.list_pools_with_payloads(&pool_id, &[contribution_id]);
+        let live_in = self.list_live_copies(address, pool_id, &[contribution_id]).await;
         let (conflict_id, replicas) = (ack.slots.conflict_id, ack.replicas.to_vec());
         Ok(RetractResponse {
             contribution_id,

@@ -222,7 +222,7 @@ impl Node {
             team,
             kept_in: self.list_kept_versions(&pool_id, &all_retracted_ids),
             folded_into: self.list_folding_pools(&pool_id, &all_retracted_ids),
-            live_in: self.list_pools_with_payloads(&pool_id, &all_retracted_ids),
+            live_in: self.list_live_copies(address, pool_id, &all_retracted_ids).await,
             contribution_ids,
             kept_ids,
             omitted_count: plan.omitted_count,

@@ -1,22 +1,17 @@
 //! Finds the versions whose tensors equal those of a new pool's base.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, btree_map::Entry},
-    io,
-    sync::Arc,
-};
+use std::{cmp::Reverse, io, sync::Arc};
 
 use mergemesh_api::{ApiError, ErrorCode, PoolAddress};
 use mergemesh_crdt::{BaseOrigin, Pool};
-use mergemesh_merge::create_model_layout;
 use mergemesh_protocol::BaseVersion;
-use mergemesh_tensor::{ChunkSource, Layout, chunk::visit_ranges};
+use mergemesh_store::VersionLog;
+use mergemesh_tensor::{ChunkSource, Layout};
 use mergemesh_types::{BlobRef, Hash};
 
+use super::model_hasher::ModelHasher;
 use crate::{
     Node, OpenBlob, ResolvedVersion,
-    blob::FoldedModel,
     service::{
         describe_missing_pool,
         upload::{UploadedFile, convert_disk_error, convert_ingest_error},
@@ -24,10 +19,10 @@ use crate::{
     threads::run_and_wait,
 };
 
-/// A served model is compared at this many offsets before the base is hashed for it.
-const SAMPLE_COUNT: u64 = 16;
-const SAMPLE_SIZE: u64 = 4096;
+/// An unnamed base is compared with this many of a pool's latest versions. Each costs a chunk's hash.
+const MAX_LOGGED_VERSION_COUNT: usize = 10_000;
 /// The fleet is asked for a version in this many pools, since each question uses up a rate limit.
+/// As many histories are read.
 const MAX_SEARCH_COUNT: usize = 16;
 
 /// A base in canonical form.
@@ -46,42 +41,6 @@ impl ChunkSource for HeldBase {
 
     fn read_chunk<'a>(&'a self, index: u32, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
         self.0.get_reader().read_chunk(index, buffer)
-    }
-}
-
-impl OpenBase {
-    /// It blocks.
-    fn has_samples_of(&self, model: &OpenBlob) -> io::Result<bool> {
-        let data_size = self.blob.size - self.layout.get_header().len() as u64;
-        let read_samples = |source: &dyn ChunkSource| {
-            let (end, mut bytes) = (source.get_size(), Vec::new());
-            let starts =
-                (0..SAMPLE_COUNT).map(|it| end - data_size + data_size / SAMPLE_COUNT * it);
-            let ranges = starts.map(|start| ((), start..end.min(start + SAMPLE_SIZE)));
-            visit_ranges(source, ranges, &mut Vec::new(), |(), _, piece| {
-                bytes.extend_from_slice(piece);
-                io::Result::Ok(())
-            })?;
-            io::Result::Ok(bytes)
-        };
-        let _guard = model.forbid_eviction();
-        let reader = model.get_reader();
-        Ok(reader.get_size() >= data_size && read_samples(reader)? == read_samples(&*self.reader)?)
-    }
-
-    /// Returns whether the model of `set_digest` with `model_hash` has this base's tensors.
-    async fn equals_model(
-        self: &Arc<Self>,
-        set_digest: Hash,
-        model_hash: Hash,
-    ) -> Result<bool, ApiError> {
-        let base = self.clone();
-        let compute_hash = move || {
-            let layout =
-                create_model_layout(&base.layout, &set_digest).map_err(io::Error::other)?;
-            FoldedModel::with_layout(&*base.reader, layout).compute_blob(0)
-        };
-        Ok(run_and_wait(compute_hash).await.map_err(convert_disk_error)?.hash == model_hash)
     }
 }
 
@@ -209,36 +168,43 @@ impl Node {
         Ok(versions)
     }
 
-    /// Lists the served versions whose samples equal those of `base`, with their model hashes.
-    async fn list_similar_versions(
-        &self,
-        candidates: &[Candidate],
-        base: &Arc<OpenBase>,
-    ) -> Vec<(BaseVersion, Hash)> {
-        let mut versions = Vec::new();
-        for &Candidate { pool_id, .. } in candidates {
-            let served =
-                self.read_state().pools.get(&pool_id).and_then(|it| it.get_served().cloned());
-            let Some(served) = served else { continue };
-            let ResolvedVersion { description, model } =
-                ResolvedVersion::for_published(pool_id, &served);
-            let (base, set_digest) = (base.clone(), description.set_digest);
-            // The hash decides for a model that cannot be read.
-            if !description.contributions.is_empty()
-                && run_and_wait(move || base.has_samples_of(&model)).await.unwrap_or(true)
-            {
-                let contributions = description.contributions;
-                versions.push((
-                    BaseVersion { pool_id, set_digest, contributions },
-                    description.model_hash,
-                ));
-            }
-        }
-        versions
+    /// Returns the version with contributions that the pool serves, and its model hash.
+    fn find_served_version(&self, pool_id: Hash) -> Option<(BaseVersion, Hash)> {
+        let served = self.read_state().pools.get(&pool_id)?.get_served().cloned()?;
+        let ResolvedVersion { description, .. } = ResolvedVersion::for_published(pool_id, &served);
+        let (set_digest, contributions) = (description.set_digest, description.contributions);
+        (!contributions.is_empty())
+            .then_some((BaseVersion { pool_id, set_digest, contributions }, description.model_hash))
     }
 
-    /// Lists the versions that equal `base`: folded ones, or else those that are served or have
-    /// `named_digest`. `source_id` is the source of a fork.
+    /// Lists the set digests and the model hashes of the pool's latest versions with contributions.
+    async fn list_logged_versions(&self, pool_id: Hash) -> Result<Vec<(Hash, Hash)>, ApiError> {
+        let list_entries =
+            |log: &mut VersionLog| log.list_entries(u64::MAX, MAX_LOGGED_VERSION_COUNT, |_| true);
+        let entries = self.read_history(pool_id, list_entries).await?.into_iter();
+        let publications = entries.filter(|it| it.contribution_count > 0).map(|it| it.publication);
+        Ok(publications.map(|it| (it.set_digest, it.model_hash)).collect())
+    }
+
+    fn is_empty_version(&self, set_digest: &Hash) -> bool {
+        let core = &self.read_state().core;
+        core.get_pools().iter_created().any(|(_, it, _)| it.compute_base_digest() == *set_digest)
+    }
+
+    /// Returns whether a pool that `base` may come from has the version `set_digest`.
+    pub(super) async fn is_known_version(
+        &self,
+        base: BlobRef,
+        set_digest: Hash,
+        source_id: Hash,
+    ) -> Result<bool, ApiError> {
+        let candidates = self.list_base_candidates(base, Some(source_id));
+        Ok(self.is_empty_version(&set_digest)
+            || !self.list_named_versions(&candidates, set_digest).await?.is_empty())
+    }
+
+    /// Lists the versions that equal `base`: folded ones, or else those that are served, are in this
+    /// node's histories or have `named_digest`. `source_id` is the source of a fork.
     pub(super) async fn list_base_versions(
         &self,
         base: &Arc<OpenBase>,
@@ -249,26 +215,38 @@ impl Node {
         if !versions.is_empty() {
             return Ok(versions);
         }
-        let is_empty_version = |set_digest: &Hash| {
-            let core = &self.read_state().core;
-            core.get_pools()
-                .iter_created()
-                .any(|(_, it, _)| it.compute_base_digest() == *set_digest)
-        };
         let (candidates, mut found) = (self.list_base_candidates(base.blob, source_id), Vec::new());
-        if let Some(set_digest) = named_digest.filter(|it| !is_empty_version(it)) {
+        if let Some(set_digest) = named_digest.filter(|it| !self.is_empty_version(it)) {
             found = self.list_named_versions(&candidates, set_digest).await?;
         }
         // The name may be that of the version from which the base was trained.
-        found.extend(self.list_similar_versions(&candidates, base).await);
-        let mut results = BTreeMap::new();
-        for (version, model_hash) in found {
-            let key = (version.set_digest, model_hash);
-            let is_equal = match results.entry(key) {
-                Entry::Occupied(entry) => *entry.get(),
-                Entry::Vacant(entry) => *entry.insert(base.equals_model(key.0, key.1).await?),
-            };
-            if is_equal && versions.iter().all(|it| it.pool_id != version.pool_id) {
+        found.extend(candidates.iter().filter_map(|it| self.find_served_version(it.pool_id)));
+        let mut histories = Vec::new();
+        for candidate in candidates.iter().take(MAX_SEARCH_COUNT) {
+            histories.push(self.list_logged_versions(candidate.pool_id).await?);
+        }
+        if found.is_empty() && histories.iter().all(Vec::is_empty) {
+            return Ok(versions);
+        }
+        let base = base.clone();
+        let compare_hashes = move || {
+            let mut hasher = ModelHasher::new(&*base.reader, &base.layout)?;
+            let mut is_equal =
+                |set_digest: &Hash, model_hash| hasher.compute_model_hash(set_digest) == model_hash;
+            found.retain(|(version, model_hash)| is_equal(&version.set_digest, *model_hash));
+            let digests = histories
+                .into_iter()
+                .map(|entries| Some(entries.into_iter().find(|it| is_equal(&it.0, it.1))?.0));
+            io::Result::Ok((Vec::from_iter(digests), found))
+        };
+        let (logged_digests, mut found) =
+            run_and_wait(compare_hashes).await.map_err(convert_disk_error)?;
+        for (candidate, set_digest) in candidates.iter().zip(logged_digests) {
+            let Some(set_digest) = set_digest else { continue };
+            found.extend(self.find_local_version(candidate, set_digest).await);
+        }
+        for (version, _) in found {
+            if versions.iter().all(|it| it.pool_id != version.pool_id) {
                 versions.push(version);
             }
         }

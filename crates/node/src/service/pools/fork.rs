@@ -9,7 +9,7 @@ use mergemesh_crdt::Pool;
 use mergemesh_merge::hash_set;
 use mergemesh_protocol::{ForkAncestry, ForkRequest, WriteRequest};
 
-use super::new_base::BaseFile;
+use super::{new_base::BaseFile, repeated_training::BaseClaims};
 use crate::{
     Node,
     service::{
@@ -36,6 +36,7 @@ impl Node {
             fold,
             base_pool,
             base_version,
+            independent_base,
             omit_files,
             deletion_count,
             recipe,
@@ -51,22 +52,22 @@ impl Node {
             self.find_named_manifest(&version, selector.as_deref()).or(manifest_hash);
         // An invalid recipe is refused before a base is read.
         derive_recipe(&version.recipe, recipe.clone())?;
-        let names_unknown_version = match base_version {
-            Some(digest) => !self.check_base_version(address, digest, &version).await?,
+        let is_source_version = match base_version {
+            Some(digest) => self.check_base_version(address, digest, &version).await?,
             None => false,
         };
+        let is_independent = independent_base == Some(true);
+        let claims = BaseClaims { named_digest: base_version, is_source_version, is_independent };
         let is_fold = fold == Some(true);
         let new_base = match (is_fold, base_pool, body) {
             (false, None, None) => None,
             (true, None, None) => Some(self.fold_version(address, &name, &version).await?),
-            (false, Some(pool), None) => Some(
-                self.select_pool_base(address, &pool.parse()?, &version, names_unknown_version)
-                    .await?,
-            ),
-            (false, None, Some(body)) => Some(
-                self.receive_base(address, &version, (base_version, names_unknown_version), body)
-                    .await?,
-            ),
+            (false, Some(pool), None) => {
+                Some(self.select_pool_base(address, &pool.parse()?, &version, claims).await?)
+            }
+            (false, None, Some(body)) => {
+                Some(self.receive_base(address, &version, claims, body).await?)
+            }
             _ => {
                 let message = "give only one of fold, base_pool and an uploaded base";
                 return Err(ApiError::new(ErrorCode::InvalidParameter, message));

@@ -9,7 +9,7 @@ use mergemesh_protocol::BaseVersion;
 use mergemesh_tensor::{Ingest, IngestLimits, Layout};
 use mergemesh_types::{BlobRef, Hash};
 
-use super::repeated_training::BaseEvidence;
+use super::repeated_training::{BaseClaims, BaseEvidence};
 use crate::{
     Node, ResolvedVersion, VersionDescription,
     blob::FoldedModel,
@@ -121,7 +121,7 @@ impl Node {
         address: &PoolAddress,
         base_pool: &PoolAddress,
         version: &VersionDescription,
-        names_unknown_version: bool,
+        claims: BaseClaims,
     ) -> Result<NewBase, ApiError> {
         let pool_id = self.resolve_pool(base_pool).await?;
         let source_layout = self.load_base_layout(address, version.pool_id).await?;
@@ -135,8 +135,8 @@ impl Node {
         } else {
             self.list_base_versions(&base, None, None).await?
         };
-        let pool_ids = versions.iter().map(|it| it.pool_id).chain([pool_id]).collect();
-        let evidence = BaseEvidence { base: &base, pool_ids, names_unknown_version };
+        let evidence =
+            BaseEvidence { base: &base, pool_id: Some(pool_id), versions: &versions, claims };
         self.check_repeated_training(address, version, evidence).await?;
         let (blob, recipe) = self.copy_base(pool_id, version).ok_or_else(|| {
             describe_invalid_base(format!(
@@ -156,7 +156,7 @@ impl Node {
         &self,
         address: &PoolAddress,
         version: &VersionDescription,
-        (named_digest, names_unknown_version): (Option<Hash>, bool),
+        claims: BaseClaims,
         body: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<NewBase, ApiError> {
         let source_layout = self.load_base_layout(address, version.pool_id).await?;
@@ -170,9 +170,9 @@ impl Node {
             let base = self.open_uploaded_base(&upload).await?;
             check_layout(&source_layout, &base.layout)?;
             self.check_carried_statistics(address, version, &base).await?;
-            versions = self.list_base_versions(&base, named_digest, Some(version.pool_id)).await?;
-            let pool_ids = versions.iter().map(|it| it.pool_id).collect();
-            let evidence = BaseEvidence { base: &base, pool_ids, names_unknown_version };
+            versions =
+                self.list_base_versions(&base, claims.named_digest, Some(version.pool_id)).await?;
+            let evidence = BaseEvidence { base: &base, pool_id: None, versions: &versions, claims };
             self.check_repeated_training(address, version, evidence).await?;
             let find_groups = move || TieGroups::find_for_version(&*base.reader, None);
             let (groups, spec_version) =

@@ -14,7 +14,7 @@ use crate::{
     Node, VersionDescription, service::upload::convert_ingest_error, threads::run_and_wait,
 };
 
-fn iter_statistics(layout: &Layout) -> impl Iterator<Item = &Tensor> {
+pub(crate) fn iter_statistics(layout: &Layout) -> impl Iterator<Item = &Tensor> {
     let tensors = layout.get_tensors().iter();
     tensors.filter(|tensor| STATISTIC_SUFFIXES.iter().any(|suffix| tensor.name.ends_with(suffix)))
 }
