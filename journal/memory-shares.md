@@ -23,9 +23,10 @@ each request succeeded or got `overloaded`, or its connection was replaced. No r
 | 200 JSON bodies of 4 MiB | Aborted | 35 | 62 | 147 |
 | 200 reads of 1,024 annotations of the largest size | 42 | 24 | 18 | 16 |
 | 200 listings of 1,000 pins or 600 channels | 19 | 20 | 20 | 20 |
-| 200 uploads that lack their last byte | 87 | 90 | 90 | 163 |
+| 200 uploads that lack their last byte | 87 | 57 | 90 | 163 |
 | 2,100 connections with 32 KB of headers | Aborted | 47 | 80 | 137 |
 | 1,600 waits | Not run | 28 | 52 | 79 |
-| 1,600 unread streams of a pool and of a channel, then 200 each of manifests, listings, audits, diffs and variants | Aborted | [Aborted](bugs/simultaneous-limits-exhaust-memory.md) | 105 | 339 |
+| 1,600 unread streams of a pool and of a channel, then 200 each of manifests, listings, audits, diffs and variants | Aborted | 80 | 105 | 339 |
 
-The last row has 5,000 contributions, and 20,000 with 1 GiB. The limits on names, labels and policies bound kilobytes, and were not run.
+The last row has 5,000 contributions, and 20,000 with 1 GiB. The limits on names, labels and policies bound kilobytes, and were not run. The last two columns
+precede the budget of variants. [Several of these loads at once](bugs/simultaneous-limits-exhaust-memory.md) can still end a node.

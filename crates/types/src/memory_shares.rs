@@ -37,6 +37,8 @@ impl MemoryShare {
     pub const HEADERS: Self = Self { divisor: 64, max_mib: 64 };
     /// The least that one team's uploads get.
     pub const UPLOADS: Self = Self { divisor: 6, max_mib: 40 };
+    /// The sets of one team's requests for variants.
+    pub const VARIANTS: Self = Self { divisor: 16, max_mib: 1024 };
     /// One archive of config and tokenizer files.
     pub const ARCHIVE: Self = Self { divisor: 6, max_mib: 128 };
     /// The buffers of all clients' connections.

@@ -2,10 +2,10 @@
 
 Promise: capacity.md: a node stays within its memory limit.
 Trigger: 3 nodes have a data limit of LIMIT_MIB, and a `ties` pool whose sums fill their share. Four teams then send
-node 0 their most uploads, JSON bodies and event streams at the same time.
+node 0 their most uploads, JSON bodies, event streams and large request headers at the same time.
 Expected: no node ends.
 With the bug: node 0 aborts with "memory allocation failed".
-Control: the three bursts follow each other, on nodes with twice the memory.
+Control: the bursts follow each other, on nodes with twice the memory.
 """
 
 from requests_at_limits_exhaust_memory import *
@@ -26,6 +26,7 @@ def check_bursts(is_control):
             (60, "POST", lambda _: f"{POOL_PATH}/contributions", encode_random(9), 1),
             (60, "POST", lambda _: f"{POOL_PATH}/annotations?version=latest", b'{"loss": 1}'.ljust(4 << 20), 1),
             (300, "GET", lambda _: f"{POOL_PATH}/events"),
+            (300, "GET", lambda _: f"/healthz?padding={'x' * 32_000}"),
         ]
         statuses = map_parallel(lambda burst: send_burst(cluster, *burst), bursts, 1 if is_control else len(bursts))
         print([dict(collections.Counter(burst)) for burst in statuses])

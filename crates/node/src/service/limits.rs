@@ -37,6 +37,7 @@ pub(super) fn check_memory_share(
 pub(crate) struct ServiceLimits {
     pub header_memory: FairLimit,
     pub upload_memory: FairLimit,
+    pub variant_memory: FairLimit,
     pub upload_space: SpaceLimit,
     pub archives: FairQueue,
     pub manifest_reads: FairQueue,
@@ -55,6 +56,10 @@ impl ServiceLimits {
                 "bytes of safetensors headers in uploads",
             ),
             upload_memory: FairLimit::new(upload_memory, "bytes of upload buffers"),
+            variant_memory: FairLimit::new(
+                MemoryShare::VARIANTS.get_size(),
+                "bytes of variants' sets",
+            ),
             upload_space: SpaceLimit::default(),
             archives: FairQueue::new(MAX_ARCHIVE_COUNT),
             manifest_reads: FairQueue::new(MAX_MANIFEST_READ_COUNT),

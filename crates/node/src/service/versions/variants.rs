@@ -230,6 +230,9 @@ impl Node {
         origin: VersionDescription,
         parameters: &VersionParameters,
     ) -> Result<VersionDescription, ApiError> {
+        // The request has a copy of the origin's entries, and its own set.
+        let size = 2 * origin.contributions.len() * size_of::<Contribution>();
+        let _permit = self.0.limits.variant_memory.acquire_amount(self.get_account(), size)?;
         let (contributions, additions) = self.select_variant(&origin, parameters).await?;
         let mut recipe = origin.recipe.clone();
         if parameters.has_recipe() {
