@@ -64,7 +64,7 @@ pub(crate) async fn authenticate_request(
     // The disk may have lost a revocation. A token's age rules that out only if its issuer's clock was right.
     let is_exempt = state.has_early_diagnostics && is_diagnostic(&request);
     if !is_caught_up && !is_exempt {
-        let cause = state.node.check_readiness().err().unwrap_or(NotReady::CatchingUp);
+        let cause = state.node.check_routing().err().unwrap_or(NotReady::CatchingUp);
         return Err(HttpError::new(ErrorCode::CatchingUp, cause));
     }
     request.extensions_mut().insert(claims.principal.clone());

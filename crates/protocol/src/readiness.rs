@@ -64,6 +64,22 @@ pub enum NotReady {
     Lagging { lag_seconds: u64, max_seconds: u64 },
 }
 
+impl NotReady {
+    /// Returns whether the cause is a fault of the disk or of one pool. All nodes of a region may have it at
+    /// once, and each still answers other requests.
+    pub fn is_partial_fault(&self) -> bool {
+        matches!(
+            self,
+            Self::NoSpaceForRecords { .. }
+                | Self::RecordLogFailing { .. }
+                | Self::RecordLogStalled
+                | Self::NoSpaceForModel
+                | Self::NoSpaceForPayload
+                | Self::OutpacedByRetractions
+        )
+    }
+}
+
 /// A fault that affects one pool on one node. The node stays ready for its other pools.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PoolProblem {

@@ -31,7 +31,7 @@ pub async fn get_health() -> &'static str {
     responses((status = 200, description = "The node has caught up", body = String)),
 )]
 pub async fn get_readiness(State(state): SharedState) -> HttpResult<&'static str> {
-    let result = state.node.check_readiness();
+    let result = state.node.check_routing();
     result.map(|()| "ok\n").map_err(|reason| HttpError::new(ErrorCode::CatchingUp, reason))
 }
 

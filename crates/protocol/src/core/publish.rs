@@ -26,8 +26,8 @@ impl Core {
             *lag > min_lag
                 && self.publishers.list_pool_problems(publish_view!(self), pool_id).is_empty()
         });
-        let lags = lags.collect();
-        self.publishers.peer_lags.compare_lags(&mut self.context, self.peers.get_links(), lags);
+        let (lags, is_ready, links) = (lags.collect(), self.is_ready(), self.peers.get_links());
+        self.publishers.peer_lags.compare_lags(&mut self.context, links, lags, is_ready);
     }
 
     pub(super) fn handle_lag_request(&mut self, link: LinkId, pool_ids: &[Hash]) {

@@ -13,7 +13,7 @@ use crate::{
         create_add_record, create_file, create_identity, create_payload, create_pool_record,
         create_retraction_record, create_slot_records,
     },
-    wire::Availability,
+    wire::{Availability, LagReport},
 };
 
 pub(super) struct Fixture {
@@ -71,6 +71,17 @@ impl Fixture {
 
     pub fn receive_message(&mut self, index: u64, message: Message) {
         self.core.handle_event(self.now, Event::Message { link: LinkId(index), message });
+    }
+
+    fn finish_merge(&mut self, pool_id: Hash) {
+        let output = MergeOutput {
+            set_digest: Hash([1; 32]),
+            model_hash: Hash([2; 32]),
+            is_copy: false,
+            local_time: None,
+            shared_model_size: None,
+        };
+        self.core.handle_event(self.now, Event::MergeFinished { pool_id, result: Ok(output) });
     }
 
     fn receive_summary(&mut self, index: u64, probe_number: u64, record_root: Hash) {
@@ -233,6 +244,56 @@ fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
     let effects = fixture.run_for(Duration::from_millis(100));
     assert!(effects.iter().any(|effect| matches!(effect, Effect::Merge(_))), "{effects:?}");
     assert_eq!(fixture.core.check_readiness(), Ok(()));
+}
+
+/// Starts a node that has published a pool with the payloads `numbers`, and returns the pool's id.
+fn start_published_pool(numbers: &[u8]) -> (Fixture, Hash) {
+    let (pool_id, creation) = create_pool_record(create_payload(1));
+    let adds = numbers.iter().map(|number| create_add_record(pool_id, create_payload(*number)));
+    let restored = RestoredState {
+        records: [creation].into_iter().chain(adds).collect(),
+        durable_files: [1].iter().chain(numbers).map(|number| create_file(*number, 1)).collect(),
+        ..RestoredState::default()
+    };
+    let mut fixture = Fixture::new(restored, &[1, 2]);
+    fixture.finish_merge(pool_id);
+    fixture.run_for(Duration::from_millis(200));
+    assert_eq!(fixture.core.check_readiness(), Ok(()));
+    (fixture, pool_id)
+}
+
+#[test]
+fn a_full_disk_fails_the_routing_check_only_while_a_peer_in_the_region_is_ready() {
+    let (mut fixture, pool_id) = start_published_pool(&[]);
+    fixture.open_link(3, Identity { region: "remote".into(), ..create_identity(3) });
+    let records = vec![create_add_record(pool_id, create_payload(2))];
+    fixture.receive_message(1, Message::Records(records.clone()));
+    fixture.core.handle_event(fixture.now, Event::NoSpaceForRecords(records));
+    let is_request = |effect: &Effect| {
+        matches!(effect, Effect::Send { message: Message::LagRequest { .. }, .. })
+    };
+    assert!(fixture.run_for(Duration::from_millis(2500)).iter().any(is_request));
+
+    let fault = Err(NotReady::NoSpaceForRecords { record_count: 1 });
+    for (index, is_ready, is_routed) in
+        [(3, true, true), (1, true, false), (2, false, false), (1, false, true), (2, true, false)]
+    {
+        let report = LagReport { is_ready, lags: Vec::new() };
+        fixture.receive_message(index, Message::LagReport(report));
+        assert_eq!(fixture.core.check_readiness(), fault);
+        assert_eq!(fixture.core.check_routing(), if is_routed { Ok(()) } else { fault.clone() });
+    }
+    // The report of node 2 expires.
+    fixture.run_for(Duration::from_secs(10));
+    assert_eq!(fixture.core.check_routing(), Ok(()));
+}
+
+#[test]
+fn a_full_disk_does_not_pass_the_routing_check_before_the_catch_up() {
+    let mut fixture = Fixture::start_node(RestoredState::default(), &[1, 2]);
+    let records = vec![create_pool_record(create_payload(1)).1];
+    fixture.core.handle_event(fixture.now, Event::NoSpaceForRecords(records));
+    assert_eq!(fixture.core.check_routing(), Err(NotReady::NoSpaceForRecords { record_count: 1 }));
 }
 
 #[test]

@@ -131,8 +131,7 @@ impl Core {
     pub fn check_readiness(&self) -> Result<(), NotReady> {
         self.records.get_backlog().check_readiness()?;
         self.records.get_slow_stores().check_readiness()?;
-        if self.get_identity().is_ephemeral() && !self.records.get_fleet_identity().is_identified()
-        {
+        if self.lacks_finalized_fleet() {
             return Err(NotReady::NoFinalizedFleet);
         }
         self.catch_up.check_readiness(self.context.now, &self.peers)?;
@@ -148,6 +147,29 @@ impl Core {
             Err(NotReady::Recovering)
         } else {
             self.publishers.peer_lags.check_readiness()
+        }
+    }
+
+    /// Returns whether the node has started, and a partial fault then fails [`Self::check_readiness`].
+    fn has_partial_fault(&self) -> bool {
+        self.has_published_initial_pools()
+            && !self.lacks_finalized_fleet()
+            && self.check_readiness().is_err_and(|cause| cause.is_partial_fault())
+    }
+
+    fn lacks_finalized_fleet(&self) -> bool {
+        self.get_identity().is_ephemeral() && !self.records.get_fleet_identity().is_identified()
+    }
+
+    /// Decides whether a load balancer should send requests to this node. A balancer may have only one
+    /// region, so a partial fault fails this check only while a linked peer in the region is ready.
+    pub fn check_routing(&self) -> Result<(), NotReady> {
+        let has_ready_neighbor =
+            self.publishers.peer_lags.has_ready_neighbor(self.peers.get_links());
+        if !has_ready_neighbor && self.has_partial_fault() {
+            Ok(())
+        } else {
+            self.check_readiness()
         }
     }
 

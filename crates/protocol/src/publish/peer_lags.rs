@@ -1,7 +1,8 @@
 //! Decides whether this node lags so far behind its peers that it is not ready.
 //!
 //! The limit is relative, so an overloaded fleet stays ready. A load balancer may have only one region,
-//! so a node also stays ready unless a peer in its region is. Only a node that lags asks its peers.
+//! so a node also stays ready unless a peer in its region is. Only a node that lags or is not ready
+//! asks its peers.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -47,6 +48,13 @@ impl PeerLags {
         self.max_lag / 2
     }
 
+    /// Returns whether a linked peer in this node's region has recently reported that it is ready.
+    pub fn has_ready_neighbor(&self, links: &Links) -> bool {
+        self.reports.iter().any(|(link, (_, report))| {
+            report.is_ready && links.is_open(*link) && !links.is_remote_region(*link)
+        })
+    }
+
     pub fn record_report(&mut self, now: Duration, link: LinkId, report: LagReport) {
         self.reports.insert(link, (now, report));
     }
@@ -76,6 +84,7 @@ impl PeerLags {
         context: &mut Context,
         links: &Links,
         mut own_lags: Vec<(Duration, Hash)>,
+        is_ready: bool,
     ) {
         let now = context.now;
         self.reports
@@ -98,7 +107,7 @@ impl PeerLags {
             .iter()
             .filter(|(lag, has_ready_neighbor)| *lag > limit && *has_ready_neighbor);
         self.excess_lag = exceeding.map(|(lag, _)| *lag).max();
-        if !own_lags.is_empty() {
+        if !own_lags.is_empty() || !is_ready {
             let pool_ids = own_lags.into_iter().map(|(_, pool_id)| pool_id).collect();
             links.broadcast_message(context, LinkId::LOCAL, &Message::LagRequest { pool_ids });
         }

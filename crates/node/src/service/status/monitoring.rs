@@ -27,15 +27,22 @@ impl Node {
         self.read_state().core.is_caught_up()
     }
 
-    pub fn check_readiness(&self) -> Result<(), NotReady> {
-        self.check_core_readiness(&self.read_state().core)
+    /// Decides `/readyz`; see [`Core::check_routing`].
+    pub fn check_routing(&self) -> Result<(), NotReady> {
+        let core = &self.read_state().core;
+        self.add_driver_causes(core, core.check_routing())
     }
 
+    /// Decides the status and the metrics, which report a fault even if all nodes of the region have it.
     pub(crate) fn check_core_readiness(&self, core: &Core) -> Result<(), NotReady> {
+        self.add_driver_causes(core, core.check_readiness())
+    }
+
+    fn add_driver_causes(&self, core: &Core, result: Result<(), NotReady>) -> Result<(), NotReady> {
         if core.is_stopping() {
             return Err(NotReady::Stopping);
         }
-        core.check_readiness()?;
+        result?;
         self.0.history_copy.is_complete(core).then_some(()).ok_or(NotReady::CopyingHistory)
     }
 
