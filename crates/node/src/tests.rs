@@ -1,8 +1,10 @@
 //! Tests of the components with a recording host instead of the driver.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::Path,
+    path::PathBuf,
     sync::{Arc, Mutex, mpsc},
     time::Duration,
 };
@@ -179,8 +181,13 @@ impl MergerHost for RecordingHost {
     fn read_last_sequence(&self, _: Hash) -> io::Result<u64> {
         Ok(0)
     }
-    fn store_merged_version(&self, _: Hash, _: &PublishedVersion, _: EntrySlots) -> io::Result<()> {
-        Ok(())
+    fn write_merged_version(
+        &self,
+        _: Hash,
+        _: &PublishedVersion,
+        _: EntrySlots,
+    ) -> io::Result<BTreeSet<PathBuf>> {
+        Ok(BTreeSet::new())
     }
     fn record_rebuild(&self, _: Hash) {}
     fn get_served_version(&self, _: &Hash) -> Option<Arc<PublishedVersion>> {
@@ -244,6 +251,14 @@ impl Fixture {
         blobs.check_file(file).unwrap();
         files.push(file);
         Hash::hash_bytes(bytes)
+    }
+
+    pub fn delete_payload(&self, hash: Hash) {
+        self.host
+            .held_files
+            .lock()
+            .unwrap()
+            .retain(|file| file.get_payload_id() != PayloadId(hash));
     }
 
     pub fn create_merger(&self, forced_sharing: Option<bool>) -> Arc<Merger> {

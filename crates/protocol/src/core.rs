@@ -161,7 +161,7 @@ impl Core {
             || self.records.get_slow_stores().is_busy()
             || self.queries.is_busy()
             || self.transfers.is_busy()
-            || self.publishers.is_busy()
+            || self.publishers.is_busy(self.context.now)
             || self.is_recovering()
             || self.is_stopping()
             || self.peers.get_membership().has_updates();
@@ -445,6 +445,12 @@ impl Core {
             Message::BindingRequest(request) => self.handle_binding_request(link, *request),
 
             Message::RetentionRequest { cursor } => self.handle_retention_request(link, cursor),
+            Message::RetractionPause { pool_id, duration_ms } => {
+                let duration = Duration::from_millis(duration_ms.into());
+                self.coordinator
+                    .retraction_pauses
+                    .extend_pause(context, links, link, pool_id, duration)
+            }
             Message::UnidentifiedFiles => self.collector.handle_unidentified_files(),
             Message::RetentionPage { cursor, entries } => {
                 self.collector.handle_retention_page(collector_view!(self), link, cursor, entries);
@@ -497,5 +503,6 @@ impl Core {
         self.tick_replication();
         let sync_time = self.anti_entropy.get_sync_time(self.peers.get_links(), self.context.now);
         self.publishers.handle_tick(&mut self.context, publish_view!(self), sync_time);
+        self.request_retraction_pauses();
     }
 }

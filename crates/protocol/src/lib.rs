@@ -75,7 +75,7 @@ pub use self::{
     peers::{MemberSelection, RemovalError, SilentMember},
     query::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT},
     readiness::{NotReady, PoolProblem},
-    records::{RecordSnapshot, RefreshOutcome, ReplayedRecords},
+    records::{RecordSnapshot, RefreshOutcome, ReplayedRecords, SLOW_STORE_TIMEOUT},
     replication::SingleRegionCounts,
     share::{
         Abstention, BUSY_INTERVAL, Cell, MAX_STRIPE_FRAME_SIZE, MIN_SHARED_MODEL_SIZE, MergeCosts,

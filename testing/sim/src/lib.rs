@@ -51,6 +51,8 @@ mod replacement;
 mod replication_tests;
 #[cfg(test)]
 mod reservation_tests;
+#[cfg(test)]
+mod retraction_stream_tests;
 mod run;
 mod scenario;
 mod seed_recovery;

@@ -485,6 +485,11 @@ impl OrSet {
         self.slots.batches.get_missing_prerequisites()
     }
 
+    /// Returns whether the request with this prefix has a complete batch.
+    pub fn has_batch(&self, prefix: BatchPrefix) -> bool {
+        self.slots.batches.has_batch(prefix)
+    }
+
     /// Returns whether a rollback or a fork has written the batch.
     pub fn is_rollback(&self, batch: BatchKey) -> bool {
         self.slots.batches.is_rollback(batch)

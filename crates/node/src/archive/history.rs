@@ -79,35 +79,36 @@ impl History {
         })
     }
 
-    /// Makes a version durable without confirming it. `create_publication` gets the last sequence
-    /// number. It blocks.
-    fn store_version(
+    /// Writes a version, and returns the paths whose fsync makes it durable. `create_publication` gets the
+    /// last sequence number. It blocks.
+    fn write_version(
         &self,
         (pool_id, kind): (Hash, LogKind),
         contributions: &ContributionSet,
         slots: EntrySlots,
         create_publication: impl FnOnce(u64) -> Publication,
-    ) -> io::Result<()> {
+    ) -> io::Result<BTreeSet<PathBuf>> {
         // Each published version follows a stored record, so the records' shares bound these frames.
         let purpose = if kind == LogKind::Published { Purpose::Removal } else { Purpose::Record };
-        let paths =
-            self.read_logs(|logs| {
-                let log = self.open_log(logs, pool_id, kind)?;
-                let publication = create_publication(log.get_last_sequence());
-                log.write_version(publication, contributions.clone(), slots, |size, write| {
-                    match write() {
-                        Err(error) if is_disk_full(&error) => {
-                            self.reserve.allocate_space(purpose, size.max(MIN_CLAIMED_SIZE), write)
-                        }
-                        result => result,
+        self.read_logs(|logs| {
+            let log = self.open_log(logs, pool_id, kind)?;
+            let publication = create_publication(log.get_last_sequence());
+            log.write_version(
+                publication,
+                contributions.clone(),
+                slots,
+                |size, write| match write() {
+                    Err(error) if is_disk_full(&error) => {
+                        self.reserve.allocate_space(purpose, size.max(MIN_CLAIMED_SIZE), write)
                     }
-                })?;
-                if kind != LogKind::Published {
-                    log.confirm_version(publication.sequence)?;
-                }
-                io::Result::Ok(log.take_unsynced_paths())
-            })?;
-        self.sync_paths(paths)
+                    result => result,
+                },
+            )?;
+            if kind != LogKind::Published {
+                log.confirm_version(publication.sequence)?;
+            }
+            Ok(log.take_unsynced_paths())
+        })
     }
 
     /// It blocks.
@@ -130,14 +131,13 @@ impl History {
 }
 
 impl Archive {
-    /// Stores a merge's result before its publication, so that no client gets a version that a power
-    /// loss removes from the history. It blocks.
-    pub fn store_merged_version(
+    /// Writes a merge's result without confirming it, and returns the paths to fsync. It blocks.
+    pub fn write_merged_version(
         &self,
         pool_id: Hash,
         version: &PublishedVersion,
         slots: EntrySlots,
-    ) -> io::Result<()> {
+    ) -> io::Result<BTreeSet<PathBuf>> {
         let publication = Publication {
             sequence: version.sequence,
             unix_ms: get_unix_ms(),
@@ -145,7 +145,7 @@ impl Archive {
             model_hash: version.get_model_hash(),
         };
         let key = (pool_id, LogKind::Published);
-        self.history.store_version(key, &version.contributions, slots, |_| publication)
+        self.history.write_version(key, &version.contributions, slots, |_| publication)
     }
 
     /// Takes constant time, and does no I/O.
@@ -169,7 +169,9 @@ impl Archive {
         };
         let key = (pool_id, LogKind::Variants);
         let slots = EntrySlots { previous: None, current: slots };
-        self.history.store_version(key, &variant.contributions, slots, create_publication)
+        let paths =
+            self.history.write_version(key, &variant.contributions, slots, create_publication)?;
+        self.history.sync_paths(paths)
     }
 
     /// Calls `read` with the log of the pool's published versions.

@@ -1,7 +1,9 @@
 //! Implements the interface that each component declares for what it needs from the rest of the node.
 
 use std::{
+    collections::BTreeSet,
     io,
+    path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -302,14 +304,14 @@ impl MergerHost for DriverHandle {
         driver.components.archive.read_last_sequence(pool_id)
     }
 
-    fn store_merged_version(
+    fn write_merged_version(
         &self,
         pool_id: Hash,
         version: &PublishedVersion,
         slots: EntrySlots,
-    ) -> io::Result<()> {
+    ) -> io::Result<BTreeSet<PathBuf>> {
         let driver = self.0.upgrade().ok_or(io::ErrorKind::Interrupted)?;
-        driver.components.archive.store_merged_version(pool_id, version, slots)
+        driver.components.archive.write_merged_version(pool_id, version, slots)
     }
 
     fn record_rebuild(&self, pool_id: Hash) {

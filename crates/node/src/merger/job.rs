@@ -81,9 +81,8 @@ impl Merger {
         if !is_repair {
             let slots =
                 EntrySlots { previous: job.published_slots.clone(), current: job.slots.clone() };
-            self.host
-                .store_merged_version(job.pool_id, &version, slots)
-                .map_err(describe_disk_failure)?;
+            let paths = self.host.write_merged_version(job.pool_id, &version, slots);
+            self.sync_history(job, pool, paths.map_err(describe_disk_failure)?)?;
         }
         let previous_set =
             previous.map(|previous| previous.contributions.clone()).unwrap_or_default();

@@ -2,6 +2,7 @@
 
 mod alternates;
 mod defects;
+mod history_sync;
 mod job;
 mod model_files;
 mod model_memory;
@@ -11,8 +12,9 @@ mod shared;
 mod snapshots;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     io,
+    path::PathBuf,
     sync::{Arc, OnceLock, atomic::AtomicU64},
     time::{Duration, Instant},
 };
@@ -25,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::{
+    history_sync::HistorySync,
     queue::MergeQueue,
     scheduling::MergeTask,
     shared::{SharingState, StripeCache, StripeQueue, StripeSums},
@@ -90,13 +93,13 @@ pub(crate) trait MergerHost: EventSink {
     fn sync_held_blobs(&self) -> bool;
     /// Returns the last sequence number in the pool's history, or 0. It blocks.
     fn read_last_sequence(&self, pool_id: Hash) -> io::Result<u64>;
-    /// Makes the entry of a version in the pool's history durable. It blocks.
-    fn store_merged_version(
+    /// Writes the entry of a version to the pool's history, and returns the paths to fsync. It blocks.
+    fn write_merged_version(
         &self,
         pool_id: Hash,
         version: &PublishedVersion,
         slots: EntrySlots,
-    ) -> io::Result<()>;
+    ) -> io::Result<BTreeSet<PathBuf>>;
     /// It blocks.
     fn record_rebuild(&self, pool_id: Hash);
     fn get_served_version(&self, pool_id: &Hash) -> Option<Arc<PublishedVersion>>;
@@ -195,6 +198,7 @@ struct PoolMerger {
     snapshot_lock: Mutex<()>,
     /// Held while alternate sums are dropped, so that those of the next job stay.
     alternates_lock: Mutex<()>,
+    history_sync: Arc<Mutex<HistorySync>>,
     sharing: Mutex<SharingState>,
     stripe_queue: StripeQueue,
     stripe_sums: Mutex<StripeSums>,
@@ -230,6 +234,7 @@ impl PoolMerger {
             progress,
             snapshot_lock,
             alternates_lock,
+            history_sync: Arc::default(),
             sharing,
             stripe_queue,
             stripe_sums: Mutex::default(),

@@ -163,6 +163,13 @@ impl Core {
         self.release_blobs(released);
     }
 
+    pub(super) fn request_retraction_pauses(&mut self) {
+        for pool_id in self.publishers.iter_starved_pools(self.context.now) {
+            let pauses = &mut self.coordinator.retraction_pauses;
+            pauses.request_pause(&mut self.context, self.peers.get_links(), pool_id);
+        }
+    }
+
     pub(super) fn schedule_merges(&mut self) {
         let (gossip, peers) =
             (self.records.get_gossip(), self.is_finalized(6).then_some(&self.peers));

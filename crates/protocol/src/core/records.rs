@@ -88,10 +88,15 @@ impl Core {
     }
 
     pub(super) fn block_pools_with_unstored_removals(&mut self) {
-        let backlogs = [self.records.get_backlog(), self.records.get_slow_stores().get_overdue()];
-        let removals = Vec::from_iter(
-            backlogs.iter().flat_map(|backlog| backlog.list_blocking_records(&self.get_urgency())),
-        );
+        let (urgency, overdue) = (self.get_urgency(), self.records.get_slow_stores().get_overdue());
+        let mut removals = self.records.get_backlog().list_blocking_records(&urgency);
+        let is_present = |pool_id: &Hash, contribution: &Contribution| {
+            (urgency.is_present)(pool_id, contribution)
+                && !self.publishers.has_late_retraction(pool_id, &contribution.contribution_id)
+        };
+        removals
+            .extend(overdue.list_blocking_records(&Urgency { pools: urgency.pools, is_present }));
+        drop(urgency);
         self.publishers.set_unstored_removals(&mut self.context, &removals);
     }
 
@@ -105,6 +110,11 @@ impl Core {
 
     pub(super) fn tick_backlog(&mut self) {
         self.records.check_slow_stores(self.context.now);
+        // A retraction behind an overdue record would discard each job until it is overdue too.
+        if !self.records.get_slow_stores().get_overdue().is_empty() {
+            let records = self.records.get_gossip().list_retraction_records().into_iter();
+            self.publishers.apply_late_retractions(self.context.now, publish_view!(self), records);
+        }
         if self.records.get_backlog().is_retry_due(self.context.now) {
             self.retry_backlog();
         }

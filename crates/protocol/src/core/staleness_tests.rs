@@ -2,13 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use mergemesh_crdt::{Operation, Record, Revocation, RevokedTokens};
+use mergemesh_crdt::{
+    BatchPrefix, Operation, Record, RetractionDetails, Revocation, RevokedTokens,
+};
 use mergemesh_types::Hash;
 
 use super::Core;
 use crate::{
     Config, Effect, Event, Identity, LinkId, Member, MergeOutput, Message, NotReady, Now,
-    RestoredState, StartReport, Summary,
+    PoolProblem, RestoredState, StartReport, Summary,
     test_support::{
         create_add_record, create_file, create_identity, create_payload, create_pool_record,
         create_retraction_record, create_slot_records,
@@ -212,38 +214,98 @@ fn an_outdated_minority_does_not_stop_the_cold_start_of_an_upgraded_majority() {
     assert!(fixture.core.is_caught_up());
 }
 
-#[test]
-fn a_disk_that_hangs_stops_the_pool_of_a_retraction_and_then_the_readiness() {
-    let (pool_id, creation) = create_pool_record(create_payload(1));
-    let restored = RestoredState {
-        records: vec![creation, create_add_record(pool_id, create_payload(2))],
-        durable_files: vec![create_file(1, 1), create_file(2, 1)],
-        ..RestoredState::default()
-    };
-    let mut fixture = Fixture::new(restored, &[1, 2]);
-    let output = MergeOutput {
-        set_digest: Hash([1; 32]),
-        model_hash: Hash([2; 32]),
-        is_copy: false,
-        local_time: None,
-        shared_model_size: None,
-    };
-    fixture.core.handle_event(fixture.now, Event::MergeFinished { pool_id, result: Ok(output) });
-    let is_withdrawal = |effect: &Effect| matches!(effect, Effect::Withdraw { .. });
-    fixture.run_for(Duration::from_millis(200));
-    assert_eq!(fixture.core.check_readiness(), Ok(()));
+fn is_withdrawal(effect: &Effect) -> bool {
+    matches!(effect, Effect::Withdraw { .. })
+}
 
+/// Lists the contribution counts of the jobs among `effects`.
+fn list_job_sizes(effects: &[Effect]) -> Vec<usize> {
+    let get_size = |effect: &Effect| match effect {
+        Effect::Merge(job) => Some(job.contributions.len()),
+        _ => None,
+    };
+    effects.iter().filter_map(get_size).collect()
+}
+
+#[test]
+fn a_disk_that_hangs_ends_the_readiness_and_then_stops_the_pool_of_a_retraction() {
+    let (mut fixture, pool_id) = start_published_pool(&[2]);
     let retraction = create_retraction_record(pool_id, create_payload(2));
     fixture.receive_message(1, Message::Records(vec![retraction.clone()]));
-    assert!(!fixture.run_for(Duration::from_millis(1500)).iter().any(is_withdrawal));
-    assert!(fixture.run_for(Duration::from_millis(500)).iter().any(is_withdrawal));
-    fixture.run_for(Duration::from_secs(4));
+    // The job hangs too.
+    assert!(!fixture.run_for(Duration::from_secs(6)).iter().any(is_withdrawal));
     assert_eq!(fixture.core.check_readiness(), Err(NotReady::RecordLogStalled));
+    assert!(!fixture.run_for(Duration::from_secs(10)).iter().any(is_withdrawal));
+    assert!(fixture.run_for(Duration::from_millis(250)).iter().any(is_withdrawal));
+    assert_eq!(fixture.core.get_stop_cause(&pool_id), Some(PoolProblem::RemovalNotStored));
 
     fixture.core.handle_event(fixture.now, Event::RecordsStored(vec![retraction]));
+    fixture.finish_merge(pool_id);
     let effects = fixture.run_for(Duration::from_millis(100));
-    assert!(effects.iter().any(|effect| matches!(effect, Effect::Merge(_))), "{effects:?}");
+    assert!(effects.iter().any(|effect| matches!(effect, Effect::Publish { .. })), "{effects:?}");
+    assert_eq!(fixture.core.get_stop_cause(&pool_id), None);
     assert_eq!(fixture.core.check_readiness(), Ok(()));
+}
+
+#[test]
+fn a_slow_disk_publishes_received_retractions_and_keeps_their_payloads() {
+    let (mut fixture, pool_id) = start_published_pool(&[2, 3]);
+    let retractions =
+        [2, 3].map(|number| create_retraction_record(pool_id, create_payload(number)));
+    // The second retraction follows an overdue record, so its job starts at once.
+    for (retraction, delay_ms, size) in [(&retractions[0], 950, 1), (&retractions[1], 0, 0)] {
+        fixture.receive_message(1, Message::Records(vec![retraction.clone()]));
+        assert_eq!(list_job_sizes(&fixture.run_for(Duration::from_millis(delay_ms))), [0; 0]);
+        assert_eq!(list_job_sizes(&fixture.run_for(Duration::from_millis(150))), [size]);
+        fixture.finish_merge(pool_id);
+        let effects = fixture.run_for(Duration::from_secs(100));
+        assert!(effects.iter().any(|effect| matches!(effect, Effect::Publish { .. })));
+        assert!(!effects.iter().any(is_withdrawal));
+    }
+    let pool = fixture.core.get_pools().get_pool(&pool_id).unwrap();
+    assert_eq!((pool.contributions.iter_live().count(), fixture.core.count_blobs().0), (2, 3));
+
+    fixture.core.handle_event(fixture.now, Event::RecordsStored(retractions.into()));
+    assert_eq!(list_job_sizes(&fixture.run_for(Duration::from_secs(1))), [0; 0]);
+    assert_eq!(fixture.core.get_publish_lag(&pool_id), Duration::ZERO);
+}
+
+#[test]
+fn a_late_retraction_that_the_disk_then_refuses_stops_the_pool_and_does_not_return() {
+    let (mut fixture, pool_id) = start_published_pool(&[2]);
+    let records = vec![create_retraction_record(pool_id, create_payload(2))];
+    fixture.receive_message(1, Message::Records(records.clone()));
+    fixture.run_for(Duration::from_millis(1200));
+    fixture.finish_merge(pool_id);
+    fixture.core.handle_event(fixture.now, Event::RecordsNotStored(records.clone()));
+    let effects = fixture.run_for(Duration::from_secs(1));
+    assert!(effects.iter().any(is_withdrawal) && list_job_sizes(&effects).is_empty());
+    fixture.core.handle_event(fixture.now, Event::RecordsStored(records));
+    assert_eq!(list_job_sizes(&fixture.run_for(Duration::from_secs(1))), [0]);
+}
+
+/// Returns the effects of 3 s in which a retraction and the batch that it names are not stored.
+fn receive_retraction_with_batch() -> Vec<Effect> {
+    let (mut fixture, pool_id) = start_published_pool(&[2]);
+    let mut records =
+        create_slot_records(fixture.core.get_pools(), pool_id, &[("run", create_payload(3))]);
+    let retraction = create_retraction_record(pool_id, create_payload(2)).decode_operation();
+    let prerequisites = vec![BatchPrefix::from_write_id(&Hash::default())];
+    let details = RetractionDetails { prerequisites, observed_prefixes: Vec::new() };
+    records.push(Record::with_details(9, &retraction.unwrap(), details));
+    fixture.receive_message(1, Message::Records(records));
+    fixture.run_for(Duration::from_secs(3))
+}
+
+#[test]
+fn a_late_retraction_is_not_published_without_its_batch() {
+    assert_eq!(list_job_sizes(&receive_retraction_with_batch()), [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "the pool is withdrawn")]
+fn a_late_retraction_with_a_late_batch_withdraws_no_pool() {
+    assert!(!receive_retraction_with_batch().iter().any(is_withdrawal), "the pool is withdrawn");
 }
 
 /// Starts a node that has published a pool with the payloads `numbers`, and returns the pool's id.

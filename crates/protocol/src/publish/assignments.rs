@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{OrSet, SlotKey};
+use mergemesh_crdt::SlotKey;
 use mergemesh_types::{Hash, VersionSlots};
 
-use super::slots::Slots;
+use super::slots::{PoolView, Slots};
 
 #[derive(Default)]
 pub(super) struct Assignments {
@@ -15,9 +15,9 @@ pub(super) struct Assignments {
 }
 
 impl Assignments {
-    pub fn update_contribution(&mut self, slots: &Slots, set: &OrSet, id: &Hash) {
+    pub fn update_contribution(&mut self, slots: &Slots, view: PoolView, id: &Hash) {
         let prefixes =
-            Vec::from_iter(slots.list_next_slots(set, id).iter().map(SlotKey::compute_prefix));
+            Vec::from_iter(slots.list_next_slots(view, id).iter().map(SlotKey::compute_prefix));
         self.next.set_slots(id, prefixes.iter().copied());
         // A second owner's plain push changes a version's slots without any publication.
         let is_published = slots.get_published().is_some_and(|version| version.contains_id(id));

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::tuning::{
-    DEFERRAL_GAP_FACTOR, MAX_FAILURE_COUNT, MIN_OUTPACED_TIME, OUTPACED_MERGE_COUNT, RETRY_DELAY,
+    DEFERRAL_GAP_FACTOR, MAX_FAILURE_COUNT, MAX_RETRACTION_BACKLOG, MIN_LATE_RETRACTION_TIME,
+    MIN_OUTPACED_TIME, MIN_PAUSE_REQUEST_DELAY, OUTPACED_MERGE_COUNT, RETRY_DELAY,
 };
 use crate::{MergeFailure, MergeOutput};
 
@@ -31,8 +32,8 @@ pub(super) struct Jobs {
 struct RunningJob {
     start_time: Duration,
     is_rebuild: bool,
-    /// Whether a contribution of its set has been retracted or lost.
-    is_obsolete: bool,
+    /// When a contribution of its set was first retracted or lost.
+    invalidation_time: Option<Duration>,
     is_cancelled: bool,
     is_preempted: bool,
 }
@@ -42,6 +43,8 @@ pub(super) struct EndedJob {
     pub is_rebuild: bool,
     /// Whether it was cancelled for a retraction's job, although its set was valid.
     pub is_preempted: bool,
+    /// A job on a stalled disk ends long after its cancellation.
+    pub invalidation_time: Option<Duration>,
 }
 
 impl Jobs {
@@ -56,6 +59,18 @@ impl Jobs {
     /// Returns how long after a retraction its version may be served, if jobs keep being discarded.
     pub fn get_outpaced_timeout(&self) -> Duration {
         MIN_OUTPACED_TIME + self.merge_time * OUTPACED_MERGE_COUNT
+    }
+
+    /// Returns how long a version may be served with a contribution whose retraction the disk is late with.
+    pub fn get_late_retraction_timeout(&self) -> Duration {
+        MIN_LATE_RETRACTION_TIME + self.merge_time * OUTPACED_MERGE_COUNT
+    }
+
+    /// Returns how long after the first of `retraction_count` unpublished retractions the node asks for a pause.
+    pub fn get_pause_request_delay(&self, retraction_count: usize) -> Duration {
+        let is_backlog_full =
+            self.merge_time.mul_f64(retraction_count as f64) > MAX_RETRACTION_BACKLOG;
+        if is_backlog_full { Duration::ZERO } else { MIN_PAUSE_REQUEST_DELAY + self.merge_time }
     }
 
     pub fn is_waiting_to_retry(&self, now: Duration) -> bool {
@@ -83,16 +98,18 @@ impl Jobs {
     }
 
     /// Notes that a contribution of the running job has been retracted or lost.
-    pub fn mark_obsolete(&mut self) {
+    pub fn mark_obsolete(&mut self, now: Duration) {
         if let Some(job) = &mut self.running {
-            job.is_obsolete = true;
+            job.invalidation_time.get_or_insert(now);
         }
     }
 
     /// Returns whether the running job must be cancelled, once.
     pub fn poll_cancellation(&mut self) -> bool {
         let job = self.running.as_mut();
-        job.is_some_and(|job| job.is_obsolete && !std::mem::replace(&mut job.is_cancelled, true))
+        job.is_some_and(|job| {
+            job.invalidation_time.is_some() && !std::mem::replace(&mut job.is_cancelled, true)
+        })
     }
 
     pub fn is_preemptible(&self) -> bool {
@@ -124,7 +141,7 @@ impl Jobs {
         self.running = Some(RunningJob {
             start_time: now,
             is_rebuild,
-            is_obsolete: false,
+            invalidation_time: None,
             is_cancelled: false,
             is_preempted: false,
         });
@@ -147,7 +164,8 @@ impl Jobs {
     }
 
     pub fn end_job(&mut self, now: Duration, output: Option<MergeOutput>) -> Option<EndedJob> {
-        let RunningJob { start_time, is_rebuild, is_preempted, .. } = self.running.take()?;
+        let RunningJob { start_time, is_rebuild, is_preempted, invalidation_time, .. } =
+            self.running.take()?;
         let duration = now - start_time;
         self.unpublished_time += duration;
         self.min_gap_duration.take_if(|min_duration| duration > *min_duration);
@@ -158,7 +176,7 @@ impl Jobs {
             self.must_merge = true;
             self.must_rebuild |= is_rebuild;
         }
-        Some(EndedJob { duration, is_rebuild, is_preempted })
+        Some(EndedJob { duration, is_rebuild, is_preempted, invalidation_time })
     }
 
     pub fn record_failure(&mut self, now: Duration, failure: MergeFailure) {

@@ -5,8 +5,9 @@
 //! their bytes. A replacement or a deactivation is no retraction: it cancels no job.
 //!
 //! A job whose set has a contribution that has since been retracted is cancelled, and its result is
-//! discarded even if the retraction is not stored yet. While retractions arrive faster than merges
-//! finish, nothing is published, so the served version is withdrawn if it has a retracted contribution.
+//! discarded even if the retraction is not stored yet. If the disk is slow, the next job does not wait for
+//! that store (`late_retractions`). While retractions arrive faster than merges finish, nothing is published.
+//! The node then asks the fleet to pause them, and if that fails, withdraws a version with a retracted contribution.
 //!
 //! A job may defer ready writes, in the groups of `write_groups`. It does so to publish a retraction
 //! before a burst, or to merge the same set as the other members of its cell (`cuts`).
@@ -21,6 +22,7 @@ mod cuts;
 mod divergence;
 mod jobs;
 mod lag;
+mod late_retractions;
 mod peer_lags;
 mod prerequisites;
 mod publisher;
@@ -34,12 +36,13 @@ mod write_groups;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, SlotKey};
+use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Pools, Record, SlotKey};
 use mergemesh_types::{BlobRef, ContributionSet, Hash, PayloadId, VersionSlots};
 
 pub(crate) use self::channels::ServedChannels;
 use self::{
     cuts::{CellCache, CellView},
+    late_retractions::{LateRetractions, find_retracted_id},
     peer_lags::PeerLags,
     publisher::Publisher,
     slots::PoolView,
@@ -61,6 +64,8 @@ pub(crate) struct Publishers {
     publishers: BTreeMap<Hash, Publisher>,
     /// The last published sets of the pools that have no publisher.
     last_versions: BTreeMap<Hash, ContributionSet>,
+    /// By pool id, for the pools that have any.
+    late_retractions: BTreeMap<Hash, LateRetractions>,
     last_job_number: u64,
     cell: CellCache,
 
@@ -108,6 +113,11 @@ impl Publishers {
         self.publishers
             .get(pool_id)
             .is_some_and(|publisher| publisher.is_published(contribution_id))
+    }
+
+    /// Returns whether jobs omit the contribution for a retraction that is not stored yet.
+    pub fn has_late_retraction(&self, pool_id: &Hash, contribution_id: &Hash) -> bool {
+        self.late_retractions.get(pool_id).is_some_and(|it| it.contains_id(contribution_id))
     }
 
     pub fn is_slot_write_published(
@@ -247,9 +257,15 @@ impl Publishers {
         self.publishers.values().any(Publisher::is_merging)
     }
 
-    /// Returns whether a cut, or the answer to a report, is awaited.
-    pub fn is_busy(&self) -> bool {
-        self.publishers.values().any(Publisher::has_cut_timeout)
+    /// Returns whether a cut or the answer to a report is awaited, or a pause of retractions is renewed.
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.publishers.values().any(|it| it.has_cut_timeout() || it.needs_retraction_pause(now))
+    }
+
+    /// Iterates over the pools whose retractions must pause so that this node can publish.
+    pub fn iter_starved_pools(&self, now: Duration) -> impl Iterator<Item = Hash> {
+        let starved = self.publishers.iter().filter(move |(_, it)| it.needs_retraction_pause(now));
+        starved.map(|(pool_id, _)| *pool_id)
     }
 
     /// Returns whether a pool is withdrawn because retractions keep invalidating its merges.
@@ -279,6 +295,7 @@ impl Publishers {
     pub fn remove_publisher(&mut self, context: &mut Context, pools: &Pools, pool_id: Hash) {
         let last_version = self.publishers.remove(&pool_id).and_then(Publisher::into_last_version);
         self.last_versions.extend(last_version.map(|set| (pool_id, set)));
+        self.late_retractions.remove(&pool_id);
         self.last_versions.retain(|pool_id, _| !pools.is_purged(pool_id));
         context.emit_effect(Effect::RemovePool { pool_id });
     }
@@ -303,29 +320,53 @@ impl Publishers {
     }
 
     fn get_with_view<'a>(
-        &mut self,
+        &'a mut self,
         now: Duration,
         node: PublishView<'a>,
         pool_id: &Hash,
-    ) -> Option<(&mut Publisher, PoolView<'a>)> {
+    ) -> Option<(&'a mut Publisher, PoolView<'a>)> {
         let set = &node.pools.get_pool(pool_id)?.contributions;
+        let late_retractions =
+            self.late_retractions.get(pool_id).unwrap_or(LateRetractions::get_empty());
         Some((
             self.publishers.get_mut(pool_id)?,
-            PoolView { now, sync_time: self.sync_time, node, set },
+            PoolView { now, sync_time: self.sync_time, node, set, late_retractions },
         ))
     }
 
     fn iter_with_views<'a>(
-        &mut self,
+        &'a mut self,
         now: Duration,
         node: PublishView<'a>,
-    ) -> impl Iterator<Item = (&mut Publisher, PoolView<'a>, &'a Pool)> {
-        let sync_time = self.sync_time;
+    ) -> impl Iterator<Item = (&'a mut Publisher, PoolView<'a>, &'a Pool)> {
+        let (sync_time, late_retractions) = (self.sync_time, &self.late_retractions);
         self.publishers.iter_mut().filter_map(move |(pool_id, publisher)| {
             let pool =
                 node.pools.get_pool(pool_id).filter(|pool| pool.get_definition().is_some())?;
-            Some((publisher, PoolView { now, sync_time, node, set: &pool.contributions }, pool))
+            let late_retractions =
+                late_retractions.get(pool_id).unwrap_or(LateRetractions::get_empty());
+            let set = &pool.contributions;
+            Some((publisher, PoolView { now, sync_time, node, set, late_retractions }, pool))
         })
+    }
+
+    /// Leaves the contributions that `records` retract out of every later job, although they are not stored.
+    pub fn apply_late_retractions<'a>(
+        &mut self,
+        now: Duration,
+        view: PublishView,
+        records: impl Iterator<Item = (Hash, &'a Record)>,
+    ) {
+        for (pool_id, record) in records {
+            let pool =
+                view.pools.get_pool(&pool_id).filter(|_| self.publishers.contains_key(&pool_id));
+            if let Some(id) = pool.and_then(|pool| find_retracted_id(&pool.contributions, record))
+                && self.late_retractions.entry(pool_id).or_default().insert_id(id, now)
+                && let Some((publisher, view)) = self.get_with_view(now, view, &pool_id)
+            {
+                publisher.update_contribution(view, &id);
+            }
+        }
     }
 
     /// `removals` has the pool id and the record id of each unstored record that removes something.
@@ -420,6 +461,11 @@ impl Publishers {
         sync_time: Option<Duration>,
     ) {
         self.sync_time = self.sync_time.max(sync_time.unwrap_or_default());
+        self.late_retractions.retain(|pool_id, retractions| {
+            view.pools
+                .get_pool(pool_id)
+                .is_some_and(|it| retractions.remove_stored(&it.contributions))
+        });
         self.iter_with_views(context.now, view)
             .for_each(|(publisher, view, _)| publisher.check_timeouts(context, view));
         self.publishers.values_mut().for_each(|publisher| publisher.tick_divergence(context));

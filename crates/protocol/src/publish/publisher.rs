@@ -2,7 +2,11 @@
 
 mod scheduling;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use mergemesh_crdt::{AppliedWrite, ContributionChange, OrSet, Pool, Status};
 use mergemesh_types::{
@@ -17,17 +21,18 @@ use super::{
     divergence::Divergence,
     jobs::Jobs,
     lag::UnpublishedWrites,
+    late_retractions::LateRetractions,
     prerequisites::Prerequisites,
     ready_set::ReadySet,
     slots::{PoolView, Slots},
     tuning::{
         MAX_BLOCKED_RETRACTION_TIME, MAX_UNSTORED_REMOVAL_TIME, PAUSE_ALARM_DELAY,
-        SNAPSHOT_LOAD_TIMEOUT, TIMEOUT_CHECK_INTERVAL,
+        PAUSE_ONSET_TIME, SNAPSHOT_LOAD_TIMEOUT, TIMEOUT_CHECK_INTERVAL,
     },
 };
 use crate::{
     Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport, context::Context,
-    records::Gossip, transfer::SlotBacklog,
+    records::Gossip, transfer::SlotBacklog, write::MAX_RETRACTION_DELAY,
 };
 
 #[derive(Default)]
@@ -51,6 +56,12 @@ pub(super) struct Publisher {
     is_outpaced: bool,
     /// When the first retraction was stored that the published version does not reflect.
     retraction_time: Option<Duration>,
+    /// The contributions of all such retractions.
+    retracted_ids: BTreeSet<Hash>,
+    /// When the first job was discarded after such a retraction.
+    first_discard_time: Option<Duration>,
+    /// From when the node asks for a pause of retractions. `None` until that job.
+    pause_request_time: Option<Duration>,
     /// Whether such a retraction was stored since the last attempt to defer writes for one.
     has_unplanned_retraction: bool,
     /// A plan visits every unpublished write, so a running job is not preempted before this time.
@@ -61,6 +72,8 @@ pub(super) struct Publisher {
     requires_upgrade: bool,
     /// By id, since when each record that removes something from the pool has been refused or overdue.
     unstored_removal_times: BTreeMap<Hash, Duration>,
+    /// Whether a late retraction from the published version has exceeded its timeout.
+    has_overdue_retraction: bool,
     /// Until this time, a snapshot from before the start may need payloads that have left the set.
     old_snapshot_expiry: Option<Duration>,
     /// Whether the node is not ready until this pool is published.
@@ -85,6 +98,7 @@ impl Publisher {
             sync_time: Duration::ZERO,
             node,
             set: &pool.contributions,
+            late_retractions: LateRetractions::get_empty(),
         };
         let mut publisher = Self {
             pool_id,
@@ -126,11 +140,13 @@ impl Publisher {
     fn update_ready_set(&mut self, view: PoolView) {
         for id in self.slots.take_affected_ids() {
             self.is_follower_current = false;
-            self.assignments.update_contribution(&self.slots, view.set, &id);
+            self.assignments.update_contribution(&self.slots, view, &id);
             let Some(tag) = view.set.get_tag(&id) else { continue };
-            let is_retracted = view.set.is_removed(&tag.payload_hash, tag.revision);
+            let is_retracted = view.set.is_removed(&tag.payload_hash, tag.revision)
+                || view.late_retractions.contains_id(&id);
             if is_retracted && self.is_published(&id) {
                 self.retraction_time.get_or_insert(view.now);
+                self.retracted_ids.insert(id);
                 self.has_unplanned_retraction = true;
             }
             let is_held = view.node.blobs.is_held(&PayloadId(tag.payload_hash))
@@ -138,7 +154,7 @@ impl Publisher {
             if is_held && !is_retracted {
                 self.ready.set_entry(id, self.slots.get_next_entry(view.set, &id));
             } else if self.ready.remove_entry(id) {
-                self.jobs.mark_obsolete();
+                self.jobs.mark_obsolete(view.now);
             }
         }
     }
@@ -166,9 +182,14 @@ impl Publisher {
             self.missing_base = (!view.node.blobs.is_held(&payload_id)).then_some(payload_id);
         }
         if let Some(saved) = view.set.get_saved(&payload_id) {
-            self.slots.update_contribution(view, &saved.contribution.contribution_id);
-            self.update_ready_set(view);
+            self.update_contribution(view, &saved.contribution.contribution_id);
         }
+    }
+
+    /// Notes a change of the contribution's state that no stored record has caused.
+    pub fn update_contribution(&mut self, view: PoolView, id: &Hash) {
+        self.slots.update_contribution(view, id);
+        self.update_ready_set(view);
     }
 
     /// Returns whether the payload must be fetched even if it has been replaced.
@@ -242,6 +263,16 @@ impl Publisher {
         self.is_outpaced
     }
 
+    /// A pause does not help a blocked pool. A merge that hangs ends its requests after a timeout.
+    pub fn needs_retraction_pause(&self, now: Duration) -> bool {
+        self.pause_request_time
+            .is_some_and(|time| (time..time + MAX_RETRACTION_DELAY).contains(&now))
+            && !self.is_blocked()
+            && !self.prerequisites.is_waiting()
+            && self.jobs.get_persistent_failure().is_none()
+            && !self.divergence.is_withdrawn()
+    }
+
     /// Returns whether the disk is storing the retraction of a contribution of the last job.
     fn has_unstored_retraction(&self, set: &OrSet, gossip: &Gossip) -> bool {
         gossip.iter_unstored_retractions(self.pool_id).any(|(payload_hash, revision)| {
@@ -291,7 +322,8 @@ impl Publisher {
             && !self.is_blocked()
             && !self.has_unstored_retraction(view.set, gossip);
         let Some(output) = result.ok().filter(|_| is_valid) else {
-            self.discard_result(context, job.is_preempted && result.is_err());
+            let invalidation_time = job.invalidation_time.unwrap_or(context.now);
+            self.discard_result(context, job.is_preempted && result.is_err(), invalidation_time);
             return None;
         };
         self.jobs.record_valid_result(job.duration);
@@ -303,11 +335,21 @@ impl Publisher {
     }
 
     /// A job that `is_preempted` does not show that retractions arrive faster than merges finish.
-    fn discard_result(&mut self, context: &mut Context, is_preempted: bool) {
+    fn discard_result(
+        &mut self,
+        context: &mut Context,
+        is_preempted: bool,
+        invalidation_time: Duration,
+    ) {
         context.counters.discarded_merges += 1;
         self.jobs.request_merge();
-        let timeout = self.jobs.get_outpaced_timeout();
-        if !is_preempted && self.retraction_time.is_some_and(|time| context.now > time + timeout) {
+        let Some(retraction_time) = self.retraction_time.filter(|_| !is_preempted) else { return };
+        if self.pause_request_time.is_none_or(|time| context.now < time) {
+            let delay = self.jobs.get_pause_request_delay(self.retracted_ids.len());
+            self.pause_request_time = Some(context.now.max(retraction_time + delay));
+        }
+        let onset_end = *self.first_discard_time.get_or_insert(context.now) + PAUSE_ONSET_TIME;
+        if invalidation_time > onset_end.max(retraction_time + self.jobs.get_outpaced_timeout()) {
             self.is_outpaced = true;
             self.withdraw_version(context);
         }
@@ -325,6 +367,7 @@ impl Publisher {
         self.record_publication(view);
         let (pool_id, merged) = (self.pool_id, self.ready.get_merged());
         (self.delays_readiness, self.is_withdrawn, self.retraction_time) = (false, false, None);
+        (self.retracted_ids, self.first_discard_time, self.pause_request_time) = Default::default();
         let histogram = &mut context.counters.publish_latency;
         self.unpublished.record_publication(|id| merged.contains_id(id), context.now, histogram);
         context.counters.published_versions += 1;
@@ -403,8 +446,9 @@ impl Publisher {
             let lacks_space = view.transfers.lacks_space_for_blob(payload_id);
             if lacks_space { PoolProblem::DiskFull } else { other_cause }
         };
-        let removal_cause = (self.is_withdrawn && !self.unstored_removal_times.is_empty())
-            .then_some(PoolProblem::RemovalNotStored);
+        let removal_cause = (self.is_withdrawn
+            && (self.has_overdue_retraction || !self.unstored_removal_times.is_empty()))
+        .then_some(PoolProblem::RemovalNotStored);
         let causes = if self.requires_upgrade {
             [Some(PoolProblem::UpgradeRequired), None, None]
         } else if let Some(payload_id) = self.missing_base {
@@ -456,7 +500,11 @@ impl Publisher {
             self.update_pause_cause(view);
             self.unpublished.remove_slot_writes(|write| self.slots.is_write_published(write));
         }
-        let is_stopped = self.get_stop_cause(view.node).is_some();
+        // A disk that hangs stops the merge too, and reports no error.
+        let timeout = self.jobs.get_late_retraction_timeout();
+        self.has_overdue_retraction = (view.late_retractions.iter_start_times())
+            .any(|(id, time)| now > time + timeout && self.is_published(id));
+        let is_stopped = self.has_overdue_retraction || self.get_stop_cause(view.node).is_some();
         self.delays_readiness &= !is_stopped;
         // Intermittent read errors fail every merge, although each file then passes its scan.
         let is_blocked = self.is_blocked()

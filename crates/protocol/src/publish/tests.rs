@@ -262,6 +262,25 @@ fn an_outpaced_pool_is_withdrawn_until_a_gap_between_retractions() {
 }
 
 #[test]
+fn a_job_that_ends_long_after_its_cancellation_requests_a_pause_and_withdraws_no_version() {
+    let mut node = Node::new(&[1, 2, 3, 4]);
+    node.apply_record(&node.create_retraction(1));
+    for number in [2, 3] {
+        assert!(node.start_merge().is_some());
+        node.apply_record(&node.create_retraction(number));
+        node.context.now += 3 * MIN_OUTPACED_TIME;
+        node.finish_merge(Err(MergeFailure::Cancelled));
+        assert!(!node.publishers.is_outpaced());
+        assert_eq!(
+            Vec::from_iter(node.publishers.iter_starved_pools(node.context.now)),
+            [node.pool_id]
+        );
+    }
+    assert_eq!(node.publish_version(), Some(vec![4]));
+    assert_eq!(node.publishers.iter_starved_pools(node.context.now).count(), 0);
+}
+
+#[test]
 fn the_wait_of_a_shared_merge_does_not_delay_the_withdrawal_of_an_outpaced_pool() {
     let (mut node, local_time) = (Node::new(&[1, 2, 3]), Duration::from_millis(300));
     node.push_payload(4);
@@ -270,7 +289,7 @@ fn the_wait_of_a_shared_merge_does_not_delay_the_withdrawal_of_an_outpaced_pool(
     assert!(node.finish_merge(Ok(MergeOutput { local_time: Some(local_time), ..OUTPUT })));
     node.apply_record(&node.create_retraction(1));
     for (number, duration, expected) in
-        [(2, MIN_OUTPACED_TIME + 2 * local_time, false), (3, local_time, true)]
+        [(2, local_time, false), (3, MIN_OUTPACED_TIME + local_time, false), (4, local_time, true)]
     {
         assert!(node.start_merge().is_some());
         node.context.now += duration;

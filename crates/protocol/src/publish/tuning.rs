@@ -19,10 +19,21 @@ pub const MAX_BLOCKED_RETRACTION_TIME: Duration = Duration::from_secs(1);
 /// A pool is withdrawn once one of its removals has not been stored for this long. That allows a
 /// retry after a single failed fsync, which then ends no event stream.
 pub const MAX_UNSTORED_REMOVAL_TIME: Duration = Duration::from_millis(750);
-/// A version is withdrawn if a job is still discarded this long plus [`OUTPACED_MERGE_COUNT`] merges
+/// A version is withdrawn if this long plus [`OUTPACED_MERGE_COUNT`] merges have neither stored a late retraction
+/// nor published it. A busy file system may block every write, those of a merge included, for 12 s.
+pub const MIN_LATE_RETRACTION_TIME: Duration = Duration::from_secs(15);
+/// A version is withdrawn if a job is still invalidated this long plus [`OUTPACED_MERGE_COUNT`] merges
 /// after the retraction of one of its contributions. So a short burst of retractions ends no event stream.
 pub const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
 pub const OUTPACED_MERGE_COUNT: u32 = 2;
+/// After a discarded job, a node asks for a pause of retractions once one has waited this long plus a merge.
+pub const MIN_PAUSE_REQUEST_DELAY: Duration = MIN_OUTPACED_TIME.saturating_sub(PAUSE_ONSET_TIME);
+/// Covers a pause's flood, and the retractions that were committed before it. No version is withdrawn for a
+/// job that is invalidated within this time after the first discarded one.
+pub const PAUSE_ONSET_TIME: Duration = Duration::from_secs(2);
+/// It asks at once if one merge for each waiting retraction would take longer than this, so that the next job
+/// ends within [`MAX_RETRACTION_DELAY`](crate::write::MAX_RETRACTION_DELAY).
+pub const MAX_RETRACTION_BACKLOG: Duration = Duration::from_secs(10);
 /// A retraction's job adds at most this many contributions that are not tied to it, which costs about
 /// as much as the retraction.
 pub const MAX_ADDITIONS_WITH_RETRACTION: usize = 1;

@@ -56,7 +56,7 @@ pub(super) fn list_write_groups(
     }
     let is_unusable = |entry: Contribution| {
         let payload_id = entry.get_payload_id();
-        view.set.is_retracted(&entry.contribution_id)
+        view.is_retracted(&entry.contribution_id)
             || !view.node.blobs.is_held(&payload_id)
             || ready.is_excluded(&payload_id)
     };

@@ -36,6 +36,14 @@ impl Gossip {
         retractions.map(|&(_, payload_hash, revision)| (payload_hash, revision))
     }
 
+    /// Lists the retractions that are being stored in the order of their ids, each with its pool's id.
+    pub fn list_retraction_records(&self) -> Vec<(Hash, &Record)> {
+        let retractions = self.unstored_retractions.iter();
+        let mut records = Vec::from_iter(retractions.map(|(id, it)| (it.0, &self.unstored[id])));
+        records.sort_unstable_by_key(|(_, record)| record.get_id());
+        records
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.unstored.len() >= MAX_UNSTORED_RECORDS
     }

@@ -39,6 +39,7 @@ use self::{backlog::Backlog, slow_stores::SlowStores, tuning::RECENT_ROOT_COUNT}
 pub use self::{
     refresh::RefreshOutcome,
     replay::{RecordSnapshot, ReplayedRecords},
+    tuning::SLOW_STORE_TIMEOUT,
 };
 use crate::{LinkId, Message, context::Context, peers::Links, wire::FleetIdentity};
 

@@ -11,8 +11,8 @@ pub const MAX_UNSTORED_RECORDS: usize = 16_384;
 pub const BACKLOG_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Small enough for the space that a few retractions free.
 pub const BACKLOG_RETRY_RECORD_COUNT: usize = 256;
-/// A record that the disk has neither stored nor refused for this long stops the pool from which it
-/// removes something, as a refusal does. With the publisher's own delay, that takes under 2 s.
+/// Once the disk has neither stored nor refused a record for this long, versions reflect the received
+/// retractions. Any other such removal stops its pool as a refusal does, which takes under 2 s in total.
 pub const SLOW_STORE_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long the node is not ready. A busy disk takes a few seconds for an fsync.
 pub const STALLED_STORE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -253,6 +253,12 @@ pub enum Message {
 
     /// Precedes a `RetentionPage` that may be incomplete, since the sender cannot identify one of its files.
     UnidentifiedFiles,
+
+    /// Asks every node to commit no retraction in the pool for this long, so that a merge can finish.
+    RetractionPause {
+        pool_id: Hash,
+        duration_ms: u32,
+    },
 }
 
 impl Message {

@@ -29,6 +29,7 @@ pub(crate) use self::{
         select_intended_replicas,
     },
     replica::{CommitOutcome, LeaseKey, Leases},
+    tuning::MAX_RETRACTION_DELAY,
 };
 pub use self::{
     error::{

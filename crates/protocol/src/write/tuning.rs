@@ -91,6 +91,17 @@ pub const GRANT_VALIDITY: Duration = Duration::from_secs(2);
 /// An arbiter is unreachable after 2 s of polls, which covers a dial between regions.
 pub const MAX_UNANSWERED_POLL_COUNT: u32 = 8;
 
+// Pauses of retractions
+
+/// After 6 hops, the diameter of an overlay of 1,000 nodes, a pause still outlasts a lost renewal.
+pub const RETRACTION_PAUSE_DURATION: Duration = Duration::from_millis(1500);
+/// Each hop subtracts this from a pause, so that it cannot circulate forever.
+pub const PAUSE_HOP_COST: Duration = Duration::from_millis(100);
+/// A node forwards at most one pause of a pool in this time, however many nodes ask for one.
+pub const MIN_PAUSE_EXTENSION: Duration = Duration::from_millis(250);
+/// The longest time for which pauses delay one retraction. It is below [`PROGRESS_TIMEOUT`].
+pub const MAX_RETRACTION_DELAY: Duration = Duration::from_secs(20);
+
 // Plans
 
 /// Each write carries this many of the latest deletions of its pool's name, about 45 bytes each. A

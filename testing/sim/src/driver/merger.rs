@@ -23,7 +23,7 @@ pub(crate) struct PoolState {
     /// Differs after a restore, so that no merge from before the deletion is reported.
     pub(super) instance_id: u64,
     /// The number of the job that has neither finished nor been cancelled.
-    running_job: Option<u64>,
+    pub running_job: Option<u64>,
     /// The set of that job, until the state machine asks for its cancellation.
     pub uncancelled_set: Option<Vec<Contribution>>,
     /// The set of that job afterwards. If the job finishes anyway, a later retraction may discard its result.

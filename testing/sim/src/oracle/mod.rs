@@ -13,6 +13,7 @@ mod errors;
 mod foundings;
 mod governance;
 mod guards;
+mod late_retractions;
 mod ledger;
 mod members;
 mod omissions;
@@ -208,6 +209,8 @@ pub(crate) struct Observation {
     unstored_records: BTreeMap<Hash, Record>,
     /// The new records that the disk has not answered, with the time at which it got each.
     queued_records: BTreeMap<Hash, (Duration, Record)>,
+    /// The retractions that were in `queued_records` while one of those was late, until they are stored.
+    late_retractions: BTreeMap<Hash, Record>,
     /// Whether the disk was full for a record, and not all of those records have been stored since.
     lacks_record_space: bool,
     /// The ids of the files that the process has created and not yet found complete.
@@ -269,6 +272,7 @@ impl World {
 
     pub fn observe_event(&mut self, node: usize, event: &Event) {
         self.observe_loss(node, event);
+        self.observe_late_retractions(node);
         self.observe_answer_arrival(event);
         if let Event::RecordsStored(records) = event {
             records.iter().for_each(|record| self.observe_stored_record(node, record));
@@ -320,6 +324,7 @@ impl World {
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         observation.unstored_records.remove(record.get_id());
         observation.queued_records.remove(record.get_id());
+        observation.late_retractions.remove(record.get_id());
         observation.lacks_record_space &= !observation.unstored_records.is_empty();
         let list_pool_ids =
             |ledger: &Ledger| BTreeSet::from_iter(ledger.iter_pools().map(|it| it.0));

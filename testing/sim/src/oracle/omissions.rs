@@ -377,7 +377,8 @@ impl World {
                 || (is_stuck
                     || self.is_outpaced(process, pool_id)
                     || self.may_wait_for_batch(node, pool_id))
-                    && self.has_pending_retraction(process, pool_id);
+                    && (self.has_pending_retraction(process, pool_id)
+                        || self.has_pending_late_retraction(process, pool_id));
         if !is_justified {
             let message = format!("node{node} withdrew pool {pool_id:?}, which it can serve");
             self.report_violation(Check::Availability, message);

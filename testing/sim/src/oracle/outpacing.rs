@@ -10,8 +10,12 @@ use crate::{Check, driver::Process, world::World};
 
 /// A job that is discarded this long plus two merges after a retraction withdraws the served version.
 const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
+/// It need not if the job was invalidated within this time after the first discarded one, before a pause took effect.
+const PAUSE_ONSET_TIME: Duration = Duration::from_secs(2);
 /// A version is withdrawn 1.75 s after its retraction has gone to the disk, at the next few ticks.
 const MAX_UNSTORED_TIME: Duration = Duration::from_millis(2500);
+/// If the disk is only late and a job is running, that takes 16 s and two merges.
+const MAX_MERGED_UNSTORED_TIME: Duration = Duration::from_millis(16_750);
 
 /// What one process's jobs and retractions show of one pool.
 #[derive(Default)]
@@ -22,6 +26,10 @@ pub(super) struct Outpacing {
     /// Whether that retraction was stored by then. Only a stored one cancels a job, so any other cancellation
     /// may be a preemption, which withdraws no version.
     is_retraction_stored: bool,
+    /// When the last job was cancelled or ended with such a contribution.
+    invalidation_time: Option<Duration>,
+    /// When the first job since `retraction_time` was discarded for a retraction.
+    first_discard_time: Option<Duration>,
     /// The duration of the last job that succeeded. A shared one counts as at most a local merge.
     merge_time: Duration,
     /// When the first retraction of a contribution of the last version was stored.
@@ -32,6 +40,8 @@ pub(super) struct Outpacing {
     is_check_due: bool,
     /// Since when each served contribution has had a retraction that is not stored.
     unstored_times: BTreeMap<Hash, Duration>,
+    /// Since when the disk has refused each such retraction.
+    refusal_times: BTreeMap<Hash, Duration>,
 }
 
 impl Observation {
@@ -51,6 +61,7 @@ impl World {
         if let Some(state) = self.get_outpacing(node, pool_id) {
             (state.job_start, state.is_job_invalidated, state.is_retraction_stored) =
                 (now, false, false);
+            state.invalidation_time = None;
         }
     }
 
@@ -61,7 +72,9 @@ impl World {
         let is_stored = self.iter_removed(process, pool_id, set).next().is_some();
         let is_invalidated = is_stored || queued_ids.any(|id| contains_id(set, &id));
         drop(queued_ids);
+        let now = self.now;
         if let Some(state) = self.get_outpacing(node, pool_id) {
+            state.invalidation_time = state.invalidation_time.or(is_invalidated.then_some(now));
             state.is_job_invalidated |= is_invalidated;
             state.is_retraction_stored |= is_stored;
         }
@@ -69,7 +82,8 @@ impl World {
 
     pub(super) fn observe_publication(&mut self, node: usize, pool_id: Hash) {
         if let Some(state) = self.get_outpacing(node, pool_id) {
-            (state.retraction_time, state.outpaced_time) = (None, None);
+            (state.retraction_time, state.first_discard_time, state.outpaced_time) =
+                (None, None, None);
         }
     }
 
@@ -101,9 +115,14 @@ impl World {
                     return;
                 }
                 let timeout = MIN_OUTPACED_TIME + 2 * state.merge_time;
-                if state.retraction_time.is_some_and(|time| now > time + timeout) {
-                    state.outpaced_time = Some(now);
-                    state.is_check_due = result.is_ok() || state.is_retraction_stored;
+                if let Some(deadline) = state.retraction_time.map(|time| time + timeout) {
+                    state.outpaced_time = (now > deadline).then_some(now).or(state.outpaced_time);
+                    if result.is_ok() || state.is_retraction_stored {
+                        let onset_end =
+                            *state.first_discard_time.get_or_insert(now) + PAUSE_ONSET_TIME;
+                        state.is_check_due =
+                            state.invalidation_time > Some(deadline.max(onset_end));
+                    }
                 }
                 self.discount_job(node, *pool_id, job_start);
             }
@@ -130,7 +149,7 @@ impl World {
         }
     }
 
-    /// However slow the disk is, a retraction that it has not stored withdraws the version.
+    /// However slow the disk is, a retraction that it has not stored replaces or withdraws the version.
     pub(super) fn check_unstored_retractions(&mut self, node: usize) {
         let now = self.now;
         let Some(Process { observation, pools, paused_tasks, .. }) = self.get_process(node) else {
@@ -140,12 +159,25 @@ impl World {
         for (&pool_id, pool) in pools.iter() {
             let served = pool.get_served().filter(|_| paused_tasks.is_none());
             let set = served.map_or(&[][..], |version| &version.contributions);
-            let unstored = observation.iter_unstored_retractions(pool_id);
-            let ids = unstored.chain(observation.iter_queued_retractions(pool_id));
+            let refused_ids = Vec::from_iter(observation.iter_unstored_retractions(pool_id));
+            let ids =
+                refused_ids.iter().copied().chain(observation.iter_queued_retractions(pool_id));
             let ids = Vec::from_iter(ids.filter(|id| contains_id(set, id)));
-            let times = &mut observation.outpacing.entry(pool_id).or_default().unstored_times;
+            let Outpacing { unstored_times: times, refusal_times, merge_time, .. } =
+                observation.outpacing.entry(pool_id).or_default();
+            *refusal_times = refused_ids
+                .into_iter()
+                .map(|id| (id, *refusal_times.get(&id).unwrap_or(&now)))
+                .collect();
+            let timeout = match pool.running_job {
+                Some(_) => MAX_MERGED_UNSTORED_TIME + 2 * *merge_time,
+                None => MAX_UNSTORED_TIME,
+            };
             *times = ids.into_iter().map(|id| (id, *times.get(&id).unwrap_or(&now))).collect();
-            let late = times.iter().find(|(_, time)| now > **time + MAX_UNSTORED_TIME);
+            let late = times.iter().find(|(id, time)| {
+                now > **time + timeout
+                    || refusal_times.get(id).is_some_and(|it| now > *it + MAX_UNSTORED_TIME)
+            });
             overdue = overdue.or(late.map(|(id, time)| (*id, *time)));
         }
         if let Some((id, time)) = overdue {

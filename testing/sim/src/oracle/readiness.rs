@@ -12,8 +12,8 @@ use crate::{Check, world::World};
 const MAX_FULL_DISK_MERGES: u32 = 3;
 /// A node may stop a pool for a removal that its disk has not answered for this long.
 const MIN_STALL_TIME: Duration = Duration::from_millis(1750);
-/// A removal that is this late blocks its pool's merges.
-const MIN_LATE_TIME: Duration = Duration::from_secs(1);
+/// A removal that is this late blocks its pool's merges, unless they can reflect it.
+pub(super) const MIN_LATE_TIME: Duration = Duration::from_secs(1);
 
 fn decode_retracted_id(record: &Record, pool_id: Hash) -> Option<Hash> {
     match record.decode_operation()? {

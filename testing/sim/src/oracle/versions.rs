@@ -201,8 +201,22 @@ impl World {
     pub fn observe_merge(&mut self, node: usize, job: &MergeJob) {
         self.observe_catch_up(node);
         self.observe_job_start(node, job.pool_id);
-        let result = self.check_job(node, job).and_then(|()| self.check_slots(node, job));
-        match result.and_then(|histories| Ok((self.check_omissions(node, job)?, histories))) {
+        let check_merge = |world: &Self| {
+            let histories =
+                world.check_job(node, job).and_then(|()| world.check_slots(node, job))?;
+            Ok((world.check_omissions(node, job)?, histories))
+        };
+        let mut result: Result<_, (Check, String)> = check_merge(self);
+        if result.is_err()
+            && let Some(process) = self.get_process(node)
+            && let Some(ledger) = process.observation.apply_late_retractions(job)
+        {
+            let stored_ledger = std::mem::replace(&mut process.observation.ledger, ledger);
+            result = check_merge(self);
+            self.get_process(node).expect("a check stops no process").observation.ledger =
+                stored_ledger;
+        }
+        match result {
             Ok((hashes, histories)) => {
                 let Some(Process { observation, .. }) = self.get_process(node) else { return };
                 observation.omitted_payloads.insert(job.pool_id, hashes);
@@ -318,8 +332,10 @@ impl World {
             }
         }
         let mut removed = subtract_sets(previous_set, set);
-        let is_retracted =
-            |entry: &Contribution| get_tag(entry).is_some_and(|tag| ledger.is_removed(&tag));
+        let is_retracted = |entry: &Contribution| {
+            get_tag(entry).is_some_and(|tag| ledger.is_removed(&tag))
+                || process.observation.has_late_retraction(pool_id, entry)
+        };
         let omitted = process.observation.omitted_payloads.get(&pool_id);
         let is_unavailable = |entry: &Contribution| {
             omitted.is_some_and(|hashes| hashes.contains(&entry.payload_hash))

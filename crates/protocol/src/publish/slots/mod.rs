@@ -510,7 +510,7 @@ impl Slots {
         let mut decision = select_value(input);
         let skipped = history.iter().zip(&values).take(decision.index.unwrap_or(values.len()));
         for ((value, _), _) in skipped.filter(|(_, it)| it.is_pending_rollback && self.is_serving) {
-            if let Some(id) = value.get_id().filter(|id| lacks_move(view.set, key, &history, *id)) {
+            if let Some(id) = value.get_id().filter(|id| lacks_move(view, key, &history, *id)) {
                 depends_on_publication = true;
                 if slot.published.get_id() != Some(id)
                     && self.is_served_by(view.set, key, id, value.order)
@@ -590,10 +590,15 @@ impl Slots {
 
 /// Returns whether `id` is a plain push that has left its implicit slot only through rollbacks of the
 /// slot `key`. While those wait, no slot can show it, and its move to the slot has not arrived.
-fn lacks_move(set: &OrSet, key: &SlotKey, history: &[(Value, bool)], id: Hash) -> bool {
-    let implicit_key = SlotKey::for_implicit(key.team.clone(), id);
+fn lacks_move(
+    view: PoolView<impl Payloads>,
+    key: &SlotKey,
+    history: &[(Value, bool)],
+    id: Hash,
+) -> bool {
+    let (set, implicit_key) = (view.set, SlotKey::for_implicit(key.team.clone(), id));
     *key != implicit_key
-        && !set.is_retracted(&id)
+        && !view.is_retracted(&id)
         && set.get_head_write(&implicit_key).is_none()
         && set.list_slots(&id) == BTreeSet::from([implicit_key, key.clone()])
         && set

@@ -249,6 +249,7 @@ const SLOT_NAMES: [&str; 2] = ["a", "b"];
 macro_rules! get_view {
     ($node:ident) => {
         PoolView {
+            late_retractions: crate::publish::late_retractions::LateRetractions::get_empty(),
             now: $node.now,
             sync_time: $node.now,
             node: &$node.model.states,

@@ -7,7 +7,7 @@ use mergemesh_types::{BlobRef, Hash, MAX_BLOB_SIZE, PayloadId, defects::Defect};
 
 use crate::{
     UNAVAILABLE_TIMEOUT,
-    publish::{PublishView, selection::ContributionState},
+    publish::{PublishView, late_retractions::LateRetractions, selection::ContributionState},
 };
 
 /// What a node knows about payloads. Tests implement it without transfers.
@@ -31,6 +31,7 @@ pub(in crate::publish) struct PoolView<'a, P = PublishView<'a>> {
     pub sync_time: Duration,
     pub node: P,
     pub set: &'a OrSet,
+    pub late_retractions: &'a LateRetractions,
 }
 
 /// What a slot selects from the write with `order` on.
@@ -48,11 +49,12 @@ impl Value {
 
 impl super::Slots {
     /// Lists the slots in which the next version has the contribution.
-    pub fn list_next_slots(&self, set: &OrSet, id: &Hash) -> Vec<SlotKey> {
+    pub fn list_next_slots(&self, view: PoolView, id: &Hash) -> Vec<SlotKey> {
+        let set = view.set;
         let is_selecting = |key: &SlotKey| {
             let slot = self.unsettled.get(key);
             let selection = slot.map_or_else(|| set.get_selection(key), |it| it.next.selection);
-            selection.is_some_and(|it| it.contribution_id == *id) && !set.is_retracted(id)
+            selection.is_some_and(|it| it.contribution_id == *id) && !view.is_retracted(id)
         };
         set.list_slots(id).into_iter().filter(is_selecting).collect()
     }
@@ -96,6 +98,11 @@ impl Payloads for PublishView<'_> {
 }
 
 impl<P: Payloads> PoolView<'_, P> {
+    /// Returns whether no version may have the contribution, even if its retraction is not stored yet.
+    pub fn is_retracted(&self, id: &Hash) -> bool {
+        self.set.is_retracted(id) || self.late_retractions.contains_id(id)
+    }
+
     /// Returns `None` until an add or a retraction of the contribution has arrived.
     pub(super) fn get_payload_id(&self, id: &Hash) -> Option<PayloadId> {
         self.set.get_tag(id).map(|tag| PayloadId(tag.payload_hash))
@@ -127,7 +134,7 @@ impl<P: Payloads> PoolView<'_, P> {
 
     /// `start_time` is given for a slot's winner, whose timeout starts no earlier.
     pub(super) fn get_state(&self, id: &Hash, start_time: Option<Duration>) -> ContributionState {
-        if self.set.is_retracted(id) {
+        if self.is_retracted(id) {
             return ContributionState::Retracted;
         }
         self.get_payload_state(self.get_payload_id(id), start_time)

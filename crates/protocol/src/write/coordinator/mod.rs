@@ -7,6 +7,7 @@ mod lost_blobs;
 mod phases;
 mod progress;
 mod reservation;
+mod retraction_pauses;
 mod selection;
 mod validation;
 
@@ -24,14 +25,15 @@ use self::{
     deadline::Deadline,
     progress::ProgressHistory,
     reservation::Reservation,
+    retraction_pauses::RetractionPauses,
     validation::{PendingCommits, RefreshState, Validation},
 };
 use super::{
     WriteView,
     error::WriteError,
     plan::{Plan, Planner},
-    request::{WriteAck, WriteRequest, WriteToken},
-    tuning::{NOMINAL_DISK_BYTES_PER_SECOND, QUORUM_TIMEOUT},
+    request::{TeamRequest, WriteAck, WriteRequest, WriteToken},
+    tuning::{MAX_RETRACTION_DELAY, NOMINAL_DISK_BYTES_PER_SECOND, QUORUM_TIMEOUT},
 };
 use crate::{
     LinkId, Message, REPLICA_COUNT, RequestId,
@@ -43,6 +45,7 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Coordinator {
     writes: BTreeMap<RequestId, Write>,
+    pub retraction_pauses: RetractionPauses,
 }
 
 /// What a write needs next.
@@ -76,6 +79,7 @@ struct Write {
     id: RequestId,
     request: WriteRequest,
     token: Option<WriteToken>,
+    start_time: Duration,
     phase: Phase,
     plan: Plan,
     /// The first is this node. If that is ephemeral, it leases the blobs and stores the records like the
@@ -147,6 +151,7 @@ impl Write {
             id,
             request,
             token: None,
+            start_time: now,
             phase: Phase::Refreshing,
             plan: Plan::default(),
             replicas: Vec::new(),
@@ -178,6 +183,18 @@ impl Write {
         token.is_some_and(|it| {
             revocations.is_revoked(&it.token_id, &it.author.team, it.issued_at_ms)
         })
+    }
+
+    /// Returns whether this is a new retraction that must stay in phase one.
+    fn is_paused(&self, now: Duration, pauses: &RetractionPauses) -> bool {
+        let (WriteRequest::Retract { pool_id, .. }
+        | WriteRequest::RetractTeam(TeamRequest { pool_id, .. })) = &self.request
+        else {
+            return false;
+        };
+        !self.plan.is_duplicate
+            && now < self.start_time + MAX_RETRACTION_DELAY
+            && pauses.is_paused(now, pool_id)
     }
 
     /// Returns the time for the canonical size of the write's blobs at `bytes_per_second`.
@@ -384,7 +401,10 @@ impl Coordinator {
         };
         let write = self.writes.get_mut(&write_id)?;
         let refusal = write.is_revoked(view).then_some(Err(WriteError::TokenRevoked));
-        if let Some(result) = refusal.or_else(|| write.check_result(context, view, &commits)) {
+        let is_paused = write.is_paused(context.now, &self.retraction_pauses);
+        if let Some(result) =
+            refusal.or_else(|| write.check_result(context, view, &commits, is_paused))
+        {
             return Some(self.writes.remove(&write_id)?.finish_write(context, view.links, result));
         } else if write.validation.refresh == RefreshState::Due {
             write.validation.refresh = RefreshState::Running;

@@ -73,6 +73,7 @@ impl Write {
         context: &mut Context,
         view: WriteView,
         commits: &PendingCommits,
+        is_paused: bool,
     ) -> Option<Result<WriteAck, WriteError>> {
         self.deadline.record_check(context.now);
         self.omit_lost_blobs(context, view);
@@ -104,7 +105,7 @@ impl Write {
                     unstored_ids,
                 }));
             }
-            match self.validate_plan(context, view, commits) {
+            match if is_paused { Ok(false) } else { self.validate_plan(context, view, commits) } {
                 Ok(true) => {
                     self.phase = Phase::Committing;
                     self.deadline.record_quorum(context.now);

@@ -1,0 +1,84 @@
+//! Retractions that arrive faster than nodes merge, or than their disks store them.
+
+use std::time::Duration;
+
+use mergemesh_protocol::WriteRequest;
+use mergemesh_types::{BlobRef, Hash, Weight, derive_contribution_id};
+
+use crate::{
+    Check, Scenario,
+    workload::{Push, create_requester},
+    world::World,
+};
+
+/// Returns a fleet that serves `push_count` contributions, and their retractions.
+fn start_fleet(node_count: usize, push_count: u8) -> (World, Vec<WriteRequest>) {
+    let scenario = Scenario {
+        region_count: 3,
+        disk_stall_probability: 0.0,
+        merge_time: Duration::from_secs(1),
+        ..Scenario::create_scale_test(0, node_count)
+    };
+    let mut world = World::new(scenario, None);
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    let retractions = Vec::from_iter((1..=push_count).map(|byte| {
+        let payload = BlobRef { hash: Hash([byte; 32]), size: 1000 };
+        let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 1 };
+        world.send_request(0, push.create_request(Some(0)), 0);
+        world.run_for(Duration::from_millis(100)).unwrap();
+        let contribution_id = derive_contribution_id(&payload.hash, 0);
+        WriteRequest::Retract {
+            pool_id,
+            contribution_id,
+            requester: create_requester(1),
+            conflict_id: None,
+        }
+    }));
+    world.run_for(Duration::from_secs(20)).unwrap();
+    assert_eq!(list_served_counts(&world), vec![usize::from(push_count); node_count]);
+    (world, retractions)
+}
+
+/// Lists how many contributions each node serves.
+fn list_served_counts(world: &World) -> Vec<usize> {
+    let pools = world.iter_processes().flat_map(|(_, process)| process.pools.values());
+    pools
+        .map(|pool| pool.get_served().expect("the pool is withdrawn").contributions.len())
+        .collect()
+}
+
+/// Sends one of `retractions` every 250 ms. Every node must serve and publish meanwhile.
+fn assert_stream_is_served(world: &mut World, retractions: Vec<WriteRequest>) {
+    for chunk in retractions.chunks(60) {
+        let previous_counts = list_served_counts(world);
+        for (index, retraction) in chunk.iter().enumerate() {
+            world.send_request(index % 3, retraction.clone(), 0);
+            world.run_for(Duration::from_millis(250)).unwrap();
+        }
+        assert_eq!(world.report.withdrawal_count, 0);
+        let counts = list_served_counts(world);
+        assert!(counts.iter().zip(&previous_counts).all(|(new, old)| new < old), "{counts:?}");
+    }
+    world
+        .wait_until(Check::Convergence, Duration::from_secs(30), World::check_convergence)
+        .unwrap();
+    assert!(list_served_counts(world).iter().all(|count| *count == 0));
+    assert_eq!(world.report.withdrawal_count, 0);
+}
+
+#[test]
+fn a_stream_of_retractions_pauses_until_the_slowest_node_has_published() {
+    let (mut world, retractions) = start_fleet(40, 120);
+    world.faults.edit_condition(39).merge_delay = Duration::from_secs(3);
+    assert_stream_is_served(&mut world, retractions);
+}
+
+#[test]
+fn a_stream_of_retractions_withdraws_no_pool_on_slow_disks() {
+    let (mut world, retractions) = start_fleet(6, 120);
+    for node in world.list_nodes() {
+        world.faults.edit_condition(node).disk_delay = Duration::from_secs(2);
+    }
+    assert_stream_is_served(&mut world, retractions);
+}
