@@ -37,7 +37,7 @@ impl Merger {
         let stripe = self.run_for_session(pool, session, |engine| {
             let result = self.compute_stripe(pool, engine, session, stripe_index, |sink| {
                 (engine.derive_chunks(set, chunks, &open_payload, sink, &wait_for_turn))
-                    .map_err(|error| self.convert_error(engine.get_recipe(), error))
+                    .map_err(|error| self.convert_stripe_error(engine, session, error))
             });
             match result {
                 Err(MergeFailure::Cancelled) => Ok(None),

@@ -20,7 +20,7 @@ use mergemesh_protocol::{
     StripeReply, StripeRequest, StripeTask, WaitingSession,
 };
 use mergemesh_tensor::{ChunkSink, chunk::hash_chunk};
-use mergemesh_types::{Contribution, Hash, defects::Defect};
+use mergemesh_types::{Contribution, Hash, PayloadId, defects::Defect};
 use parking_lot::{Condvar, Mutex};
 
 use super::{
@@ -542,6 +542,24 @@ impl Merger {
         Some(Work::WarmUp(session.clone(), stripes.pop()?))
     }
 
+    /// Only this node's own job keeps retracted payloads. The set of a peer or of a warm-up may have lost
+    /// one since its session was checked, which is no fault.
+    pub(super) fn convert_stripe_error(
+        &self,
+        engine: &Engine,
+        session: &Session,
+        error: MergeError,
+    ) -> MergeFailure {
+        if let MergeError::UnreadablePayload { payload_hash, .. } = &error
+            && session.stripe_handler.is_none()
+            && !self.storage.is_blob_held(&PayloadId(*payload_hash))
+        {
+            tracing::debug!(%payload_hash, "refusing a stripe of a set whose payload is no longer held");
+            return MergeFailure::Other;
+        }
+        self.convert_error(engine.get_recipe(), error)
+    }
+
     /// Returns the hashes of the stripe's chunks.
     fn merge_stripe(
         &self,
@@ -560,7 +578,7 @@ impl Merger {
         let open_payload = |hash: &Hash| self.open_summed_payload(pool, hash);
         let merged = engine.merge_chunks(&session.task.contributions, chunks, &open_payload, sink);
         pool.stripe_sums.lock().finish_update(merged.is_ok().then_some(stripe_index));
-        let merged = merged.map_err(|error| self.convert_error(engine.get_recipe(), error))?;
+        let merged = merged.map_err(|error| self.convert_stripe_error(engine, session, error))?;
         let (work, duration) = (merged.work, start.elapsed());
         tracing::debug!(stripe_index, work, ?duration, "computed a stripe");
         pool.sharing.lock().costs.record_work(work, duration);

@@ -4,7 +4,9 @@ use std::sync::{Arc, mpsc};
 
 use mergemesh_crdt::PoolDefinition;
 use mergemesh_merge::{Recipe, RecipeOptions};
-use mergemesh_protocol::{MergeJob, StripeQuery, StripeReply, StripeRequest, StripeTask};
+use mergemesh_protocol::{
+    MergeFailure, MergeJob, StripeQuery, StripeReply, StripeRequest, StripeTask,
+};
 use mergemesh_tensor::{Dtype, Layout, TensorSpec};
 use mergemesh_types::{BlobRef, Contribution, ContributionSet, Hash, Weight};
 
@@ -21,7 +23,7 @@ struct TestOwner {
     pool: Arc<PoolMerger>,
     definition: PoolDefinition,
     contributions: Vec<Contribution>,
-    _fixture: Fixture,
+    fixture: Fixture,
 }
 
 fn store_vector(fixture: &Fixture, value: u8) -> BlobRef {
@@ -44,7 +46,7 @@ impl TestOwner {
             let hash = store_vector(&fixture, value).hash;
             Contribution { contribution_id: hash, payload_hash: hash, weight: Weight::ONE }
         }));
-        Self { merger, pool, definition, contributions, _fixture: fixture }
+        Self { merger, pool, definition, contributions, fixture }
     }
 
     fn create_set(&self, size: usize) -> ContributionSet {
@@ -113,4 +115,32 @@ fn the_set_of_one_peer_gets_the_same_hash_as_a_job_and_leaves_the_sums_unchanged
     owner.run_job(9);
     assert!(owner.has_sums(9));
     assert_eq!(owner.request_hash(9), derived_hash);
+}
+
+#[test]
+fn a_payload_that_is_deleted_during_a_peers_session_refuses_it_without_a_read_error() {
+    let owner = TestOwner::new(true);
+    owner.run_job(6);
+    let (pool_id, contributions) = (owner.pool.pool_id, owner.create_set(9));
+    let (sender, replies) = mpsc::channel();
+    let mut session = owner.merger.accept_stripe_session(Box::new(move |it| drop(sender.send(it))));
+    session.send_request(StripeRequest::Open(StripeTask {
+        pool_id,
+        contributions,
+        reference_digest: None,
+    }));
+    let mut request_stripe = || {
+        let query = StripeQuery { stripe_index: 0, needs_patch: false };
+        session.send_request(StripeRequest::Compute(vec![query]));
+        let mut replies = std::iter::repeat_with(|| replies.recv_timeout(EVENT_TIMEOUT).unwrap());
+        replies
+            .find(|it| matches!(it, StripeReply::Computed { .. } | StripeReply::Refused))
+            .unwrap()
+    };
+    assert_ne!(request_stripe(), StripeReply::Refused);
+    // The next request stands for another stripe of the same set.
+    owner.merger.stripe_cache.evict_pool(&pool_id);
+    owner.fixture.delete_payload(owner.contributions[8].payload_hash);
+    assert_eq!(request_stripe(), StripeReply::Refused);
+    assert_eq!(session.get_failure(), Some(MergeFailure::Other));
 }
