@@ -7,20 +7,20 @@ use futures::future::try_join_all;
 use mergemesh_harness::{
     check::CONVERGENCE_LIMIT,
     client::{Delivery, PreparedWrite},
-    clock::{get_time, to_seconds},
+    clock::get_time,
     deltas::DeltaKey,
     load::wait_until,
     record::{Response, WriteKind},
 };
 use reqwest::Method;
 
-use crate::context::Context;
+use tokio::time::Instant;
+
+use crate::context::{Context, sleep_seconds};
 
 /// The promised time to converge, which also bounds every other wait for progress.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_micros(CONVERGENCE_LIMIT as u64);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// Part of the error of a node that has withdrawn a pool, since it has not stored a retraction.
-pub const UNSTORED_RETRACTION_MESSAGE: &str = "cannot store a retraction";
 
 pub fn is_acknowledged(response: &Response) -> bool {
     matches!(response, Response::Acknowledged { .. })
@@ -28,22 +28,6 @@ pub fn is_acknowledged(response: &Response) -> bool {
 
 pub fn has_error_code(response: &Response, expected: &str) -> bool {
     matches!(response, Response::Error { code, .. } if code == expected)
-}
-
-/// Calls `read` once. An fsync of over 1 s makes a node withdraw the pool of a retraction that it is
-/// storing, so after that error, and no other, `read` must succeed within [`PROGRESS_TIMEOUT`].
-///
-/// It suits only a read whose assertion is no easier to meet later.
-pub async fn read_after_withdrawal<T, F: Future<Output = Result<T>>>(
-    mut read: impl FnMut() -> F,
-) -> Result<T> {
-    match read().await {
-        Err(error) if error.to_string().contains(UNSTORED_RETRACTION_MESSAGE) => {
-            println!("{:.3} repeat a read: {error}", to_seconds(get_time()));
-            wait_until(PROGRESS_TIMEOUT, read).await
-        }
-        result => result,
-    }
 }
 
 impl Context {
@@ -134,6 +118,19 @@ impl Context {
         Ok(self.send_read(node, &path).await?.status().as_u16())
     }
 
+    /// Polls every node's version until `end_time`, and fails at the first error.
+    pub async fn require_successful_reads(&self, end_time: Instant) -> Result<()> {
+        let poll_node = async |node: usize| {
+            while Instant::now() < end_time {
+                let version = self.get_client().fleet.get_version(node).await;
+                version.with_context(|| format!("node {node} does not serve the pool"))?;
+                sleep_seconds(0.05).await;
+            }
+            anyhow::Ok(())
+        };
+        try_join_all(self.list_nodes().into_iter().map(poll_node)).await.map(drop)
+    }
+
     /// Returns `pending`, `live` or `retracted`, or `None` if `node` has no record of the write.
     pub async fn get_state(&self, write: &PreparedWrite, node: usize) -> Result<Option<String>> {
         let suffix = format!("/contributions/{}", write.get_contribution_id());
@@ -164,23 +161,5 @@ impl Context {
 
     pub fn read_log(&self, node: usize) -> Result<String> {
         Ok(String::from_utf8_lossy(&std::fs::read(self.get_cluster().get_log_path(node))?).into())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::ready;
-
-    use anyhow::anyhow;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn only_a_withdrawal_for_an_unstored_retraction_repeats_a_read() {
-        for (message, expected) in [(UNSTORED_RETRACTION_MESSAGE, Some(1)), ("catching_up", None)] {
-            let mut results = [Err(anyhow!("503: {message}")), Ok(1)].into_iter();
-            let result = read_after_withdrawal(|| ready(results.next().unwrap())).await;
-            assert_eq!(result.ok(), expected, "{message}");
-        }
     }
 }

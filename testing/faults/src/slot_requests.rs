@@ -12,10 +12,7 @@ use mergemesh_harness::{
 };
 use mergemesh_types::Hash;
 
-use crate::{
-    context::Context,
-    requests::{PROGRESS_TIMEOUT, read_after_withdrawal},
-};
+use crate::{context::Context, requests::PROGRESS_TIMEOUT};
 
 impl Context {
     /// Returns a request without a body or a head.
@@ -185,7 +182,7 @@ impl Context {
     }
 
     pub async fn read_served_version(&self, node: usize) -> Result<TargetVersion> {
-        let manifest = read_after_withdrawal(|| self.get_client().fleet.get_manifest(node)).await?;
+        let manifest = self.get_client().fleet.get_manifest(node).await?;
         Ok(TargetVersion::from(&manifest))
     }
 

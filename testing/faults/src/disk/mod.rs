@@ -58,6 +58,10 @@ impl SimulatedDisk {
         self.model.lock().sync_error_probability = probability;
     }
 
+    pub fn set_sync_delay(&self, delay: std::time::Duration) {
+        self.model.lock().sync_delay = delay;
+    }
+
     /// Makes every read of the files with these inode numbers give EIO, unless the kernel has cached it.
     pub fn set_unreadable_inodes(&self, numbers: HashSet<u64>) {
         self.model.lock().unreadable_numbers = numbers;

@@ -13,7 +13,7 @@ use mergemesh_types::Hash;
 use super::Setup;
 use crate::{
     context::{Context, sleep_seconds},
-    requests::{PROGRESS_TIMEOUT, read_after_withdrawal},
+    requests::PROGRESS_TIMEOUT,
     storage::{find_bytes, flip_bit, list_files},
 };
 
@@ -95,13 +95,7 @@ fn list_stored_targets(context: &Context, node: usize, push: &PreparedWrite) -> 
 
 async fn create_model_target(context: &Context, node: usize) -> Result<Target> {
     let path = context.get_client().fleet.format_pool_path("/model");
-    let model = read_after_withdrawal(|| async {
-        let response = context.send_read(node, &path).await?;
-        let (status, body) = (response.status(), response.bytes().await?);
-        ensure!(status.is_success(), "{path} gave {status}: {}", String::from_utf8_lossy(&body));
-        Ok(body)
-    })
-    .await?;
+    let model = context.send_read(node, &path).await?.error_for_status()?.bytes().await?;
     Ok(Target::for_tensor_data(context, node, "models", &model))
 }
 

@@ -13,7 +13,6 @@ use crate::{
         Entropy, Reply, encode_random_tensors, encode_tensors, get_reply, read_reply, send_request,
     },
     context::{Context, sleep_seconds},
-    requests::UNSTORED_RETRACTION_MESSAGE,
 };
 
 const MIB: u64 = 1 << 20;
@@ -383,7 +382,7 @@ pub async fn fail_to_store_retraction(context: &Context) -> Result<()> {
     let fault = context.fail_syncs(0, 1.0);
     context.delete_resource(1, &paths[0]).await?;
     wait_until_unready(context, 0, "writing the record log fails").await?;
-    let is_withdrawn = |reply: &Reply| reply.body.to_string().contains(UNSTORED_RETRACTION_MESSAGE);
+    let is_withdrawn = |reply: &Reply| reply.body.to_string().contains("cannot store a retraction");
     context.wait_for_replies(&[0], &format!("{POOL_PATH}/model"), is_withdrawn).await?;
     let status = context.get_pool_status_code(0, "/version").await?;
     context.require(status == 200, || format!("another pool's version has status {status}"));

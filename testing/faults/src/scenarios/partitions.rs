@@ -3,10 +3,7 @@
 use anyhow::{Result, ensure};
 
 use super::Setup;
-use crate::{
-    context::{Context, sleep_seconds},
-    requests::read_after_withdrawal,
-};
+use crate::context::{Context, sleep_seconds};
 
 const REGION_PAIRS: [&[usize]; 2] = [&[0, 4, 1, 5], &[2, 6, 3, 7]];
 const REGIONS: [&[usize]; 4] = [&[0, 4], &[1, 5], &[2, 6], &[3, 7]];
@@ -29,11 +26,10 @@ async fn hold_partition(context: &Context, sides: &[&[usize]], seconds: f64) -> 
         pushes.push((side, context.publish_push(side).await?));
         context.publish_write(&earlier_push.to_retraction(), side).await?;
     }
-    context.log_step(format!("hold the partition for {seconds} s"));
     sleep_seconds(seconds).await;
     for (side, push) in &pushes {
         for node in context.list_other_nodes(side) {
-            let has_crossed = read_after_withdrawal(|| context.is_served(push, node)).await?;
+            let has_crossed = context.is_served(push, node).await?;
             ensure!(!has_crossed, "precondition: a push crossed the partition to node {node}");
         }
     }

@@ -109,7 +109,8 @@ async fn unpin_version(context: &Context, name: &str, set_digest: Hash) -> Resul
 /// Pulls one node's version from every node, at once and after a push. The checker judges each pull.
 async fn pull_earlier_version(context: &Context) -> Result<usize> {
     let nodes = context.shuffle_nodes();
-    let selector = Selector::Digest(context.read_served_version(nodes[0]).await?.set_digest);
+    let selector =
+        Selector::Digest(context.get_client().fleet.get_version(nodes[0]).await?.set_digest);
     let pull_everywhere =
         || try_join_all(nodes.iter().map(|&node| pull_version(context, node, &selector)));
     let mut results = pull_everywhere().await?;

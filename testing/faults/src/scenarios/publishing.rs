@@ -1,14 +1,13 @@
-//! Only retractions that outpace its merges stop a node from publishing. The assertions count versions, and so do not depend on
+//! No stream of writes stops a node from publishing. The assertions count versions, and so do not depend on
 //! the machine's speed.
 
 use std::{collections::BTreeSet, fs, time::Duration};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use mergemesh_harness::{
     client::PreparedWrite, deltas::DeltaKey, load::wait_until, record::WriteKind,
 };
-use reqwest::StatusCode;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Setup;
@@ -19,7 +18,7 @@ use crate::{
 };
 
 const RETRACTIONS_PER_MERGE: u32 = 4;
-/// A node withdraws a version at the first discarded job after this time and two merges.
+/// Without a pause, a node withdraws a version at the first discarded job after this time and two merges.
 const MIN_OUTPACED_TIME: Duration = Duration::from_secs(3);
 /// Allows for a machine that runs other cases at the same time.
 const SCHEDULING_MARGIN: Duration = Duration::from_secs(3);
@@ -157,35 +156,24 @@ pub fn configure_slow_merges(setup: &mut Setup) {
     (workload.delta_size, workload.live_count) = (4_000_000, 80);
 }
 
-/// Returns the sequence of the version that `node` serves, or `None` if it has withdrawn it.
-async fn get_served_sequence(context: &Context, node: usize) -> Result<Option<u64>> {
-    let path = context.get_client().fleet.format_pool_path("/version");
-    let response = context.send_read(node, &path).await?;
-    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-        return Ok(None);
-    }
-    let body: serde_json::Value = response.error_for_status()?.json().await?;
-    body["sequence"].as_u64().map(Some).context("the version has no sequence")
-}
-
-/// Polls `node` until `end`, while retractions arrive. It must not keep one version for all that time.
-/// Returns whether it was seen withdrawn, and unready for that reason.
-async fn watch_outpaced_node(context: &Context, node: usize, end: Instant) -> Result<bool> {
-    let (mut sequences, mut is_outpaced) = (BTreeSet::new(), false);
-    while Instant::now() < end {
-        let sequence = get_served_sequence(context, node).await?;
-        sequences.insert(sequence);
-        if sequence.is_none() && !is_outpaced {
-            let readiness = context.send_read(node, "/readyz").await?;
-            is_outpaced = !readiness.status().is_success()
-                && readiness.text().await?.contains("retractions arrive faster");
+/// Polls every node until `end_time`, while retractions arrive. Each must serve the pool, stay ready and publish.
+async fn require_service_in_stream(context: &Context, end_time: Instant) -> Result<()> {
+    let previous_sequences = list_sequences(context).await?;
+    let poll_readiness = async {
+        while Instant::now() < end_time {
+            for node in context.list_nodes() {
+                context.send_read(node, "/readyz").await?.error_for_status()?;
+            }
+            sleep_seconds(0.05).await;
         }
-        sleep_seconds(0.05).await;
-    }
-    context.require(sequences.len() > 1, || {
-        format!("node {node} answered with {sequences:?} throughout a stream of retractions")
+        Ok(())
+    };
+    tokio::try_join!(context.require_successful_reads(end_time), poll_readiness)?;
+    let sequences = list_sequences(context).await?;
+    context.require(sequences.iter().zip(&previous_sequences).all(|(new, old)| new > old), || {
+        format!("a stream of retractions took the sequences from {previous_sequences:?} to {sequences:?}")
     });
-    Ok(is_outpaced)
+    Ok(())
 }
 
 /// The retractions have just ended. `node` may discard the merge that is running, and must publish the next.
@@ -223,8 +211,8 @@ async fn require_publication_in_gap(
     .await
 }
 
-/// Each merge contains contributions that are retracted before it ends. During each stream of
-/// retractions the nodes withdraw the pool and are not ready, and after it they publish.
+/// Each merge contains contributions that are retracted before it ends, unless the nodes pause the
+/// retractions. They serve and publish during each stream, and promptly after it.
 pub async fn retract_faster_than_merges(context: &Context) -> Result<()> {
     context.stop_load().await?;
     let pushes = prepare_small_pushes(context, 400).await?;
@@ -256,19 +244,15 @@ pub async fn retract_faster_than_merges(context: &Context) -> Result<()> {
     let retractions: Vec<_> = pushes.iter().map(PreparedWrite::to_retraction).collect();
     let sequence = list_sequences(context).await?[0];
     let nodes = context.list_nodes();
-    let mut outpaced_count = 0;
     for stream in retractions.chunks(retractions.len().div_ceil(stream_count)) {
         let end = Instant::now() + interval * stream.len() as u32;
-        let watches =
-            try_join_all(nodes.iter().map(|&node| watch_outpaced_node(context, node, end)));
-        let ((), outcomes) = tokio::try_join!(send_stream(context, stream, interval), watches)?;
-        context.log_step(format!("withdrawn and unready, by node: {outcomes:?}"));
-        outpaced_count += outcomes.into_iter().filter(|is_outpaced| *is_outpaced).count();
+        tokio::try_join!(
+            send_stream(context, stream, interval),
+            require_service_in_stream(context, end)
+        )?;
         let require = |&node| require_publication_in_gap(context, node, stream, max_merge_time);
         try_join_all(nodes.iter().map(require)).await?;
     }
-    // A node publishes instead if a busy machine leaves gaps in the stream.
-    context.require(outpaced_count > 0, || "no node was withdrawn and unready".to_owned());
     context.wait_until_recovered().await?;
     let version_count = list_sequences(context).await?[0] - sequence;
     ensure!(

@@ -7,7 +7,7 @@ use mergemesh_harness::{
 
 use crate::{
     context::Context,
-    requests::{PROGRESS_TIMEOUT, is_acknowledged, read_after_withdrawal},
+    requests::{PROGRESS_TIMEOUT, is_acknowledged},
 };
 
 /// Saves `write` on 3 nodes that are partitioned from the rest, and destroys 2 of them at once.
@@ -28,9 +28,7 @@ async fn save_and_destroy(
     for &node in others {
         let is_unaware = match write.kind {
             WriteKind::Push => !context.has_payload(write, node).await?,
-            WriteKind::Retraction => {
-                read_after_withdrawal(|| context.is_served(write, node)).await?
-            }
+            WriteKind::Retraction => context.is_served(write, node).await?,
         };
         ensure!(is_unaware, "precondition: the {:?} has spread to node {node}", write.kind);
     }

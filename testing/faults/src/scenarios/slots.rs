@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use mergemesh_harness::{
     load::wait_until,
-    slots::{GuardedAction, GuardedRequest, PushTarget, TargetVersion},
+    slots::{GuardedAction, GuardedRequest, PushTarget},
     versions::Selector,
 };
 
@@ -169,9 +169,7 @@ pub async fn repair_lost_replacement(context: &Context) -> Result<()> {
     // Each node then publishes a version that it has selected after the alarm.
     context.publish_push(intact).await?;
     for &node in &nodes[2..] {
-        let manifest =
-            wait_until(PROGRESS_TIMEOUT, || context.get_client().fleet.get_manifest(node));
-        let version = TargetVersion::from(&manifest.await?);
+        let version = wait_until(PROGRESS_TIMEOUT, || context.read_served_version(node)).await?;
         context.require(version.members.contains(&old.get_contribution_id().into()), || {
             format!("node {node} lacks the predecessor of an unavailable contribution")
         });

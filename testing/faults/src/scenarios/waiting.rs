@@ -10,7 +10,6 @@ use serde_json::Value;
 use crate::{
     api::{Reply, encode_constant_tensor},
     context::Context,
-    requests::read_after_withdrawal,
 };
 
 fn format_condition(write: &PreparedWrite) -> String {
@@ -60,8 +59,7 @@ pub async fn read_own_writes(context: &Context) -> Result<()> {
             let (stale_nodes, others) = nodes.split_at(2);
             let firewall = context.partition_nodes(&[stale_nodes, others])?;
             context.save_write(&write, others[0]).await?;
-            let was_served =
-                read_after_withdrawal(|| context.is_served(&write, stale_nodes[0])).await?;
+            let was_served = context.is_served(&write, stale_nodes[0]).await?;
             let is_stale = was_served != (write.kind == WriteKind::Push);
             ensure!(is_stale, "precondition: node {} has the write", stale_nodes[0]);
             let heal_later = async {
