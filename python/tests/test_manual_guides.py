@@ -42,8 +42,7 @@ def tutorial(tmp_path_factory):
     # transformers prefers a local directory to the Hub repository of that name.
     save_tiny_gpt2(directory / "distilbert/distilgpt2")
     environment = create_shell_environment() | {"HF_HOME": str(directory / "hub-cache")}
-    # Each of 3 nodes is a replica, so it has applied a write before the next command.
-    with start_cluster(directory / "cluster", node_count=3, region_count=2):
+    with start_cluster(directory / "cluster", node_count=5, region_count=2):
         page = Page("start/getting-started.md", directory, environment)
         page.run_through("Install, and start a fleet")
         # On a loaded machine a command could fail over to a node that lacks the previous write.
@@ -67,11 +66,6 @@ def load_weights(page, directory):
 
 
 def pull_model(page, source, output):
-    """Pull `source`, once the node no longer serves a channel's previous model in its place."""
-    wait_until(
-        lambda: page.query(f"channels {source.split()[0]}")["channels"],
-        lambda channels: all(channel["state"] == "live" for channel in channels),
-    )
     return page.query(f"pull {source} --output {output}")
 
 

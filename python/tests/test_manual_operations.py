@@ -18,10 +18,9 @@ from product import BINARY_PATH, REPOSITORY_ROOT, start_cluster, wait_until
 
 
 @pytest.fixture
-def fleet(tmp_path, request):
-    """Nodes that serve the pool `chat`. The pages' directory has a copy of their key."""
-    # Each of 3 nodes is a replica, so it has applied a write before the next command.
-    with start_cluster(tmp_path / "cluster", getattr(request, "param", 3)) as cluster:
+def fleet(tmp_path):
+    """Four nodes that serve the pool `chat`. The pages' directory has a copy of their key."""
+    with start_cluster(tmp_path / "cluster", node_count=4) as cluster:
         shutil.copy(cluster.cluster_key_file, tmp_path)
         http, model = cluster.nodes[0].http, save({"weight": np.ones(16, np.float32)})
         http.put("/v1/pools/chat?strategy=average", content=model).raise_for_status()
@@ -113,7 +112,6 @@ def test_upgrade(open_page):
     assert page.query("status")["finalized"]
 
 
-@pytest.mark.parametrize("fleet", [4], indirect=True)
 def test_replace_nodes(open_page, fleet):
     node_id = fleet.nodes[3].run_command("status")["node_id"]
     os.kill(fleet.nodes[3].process_id, signal.SIGTERM)
@@ -128,7 +126,7 @@ def test_manage_keys(open_page, fleet):
     def wait_for_keys(is_expected):
         wait_until(
             lambda: [node["keys"] for node in page.query("status --fleet")["nodes"]],
-            lambda rows: len(rows) == 3 and all(row and is_expected(row) for row in rows),
+            lambda rows: len(rows) == 4 and all(row and is_expected(row) for row in rows),
         )
 
     page = open_page("manage-keys")
