@@ -18,7 +18,7 @@ a partition during an upgrade. Following a model was filed under "Patches", and 
 
 - **One interpreter.** Importing transformers takes 7 s, so Python blocks run inside pytest. `blame` and the scoring guide start `evaluate.py` once for each model, so they get a substitute without that import, and the real script runs once.
 - **No download.** transformers prefers a local directory to a Hub repository. So the first page runs unchanged beside a tiny GPT-2 in a directory named `distilbert/distilgpt2`.
-- **One URL and three nodes.** A client leaves a node that is silent for 1 s, and in a larger fleet a write can be acknowledged before its entry node has stored it. On a loaded machine, either would let a command read a state without the previous write.
+- **One URL.** A client leaves a node that is silent for 1 s. On a loaded machine it could then read from a node that lacks the previous write. The fleets had 3 nodes until [an entry node stored its own write](bugs/entry-node-lacks-own-write.md).
 - **A model that is not too small.** With one layer of width 16, the push of `step-2000` was refused as trained from a merge. The lineage sample skips tensors of under 4,096 elements, which left only
   the untrained embedding, where all runs learn the same. Four layers of width 32 pass with the three seeds that were tried, and so does distilgpt2.
 

@@ -31,9 +31,9 @@ A check may be replaced only by one as strict, and a promise may not become weak
 | `2ebeedd9`, seed 510003675 | It left the regressions. Its first bug keeps a test of its own, and the new one is a known issue. `b61ed24e` put it back after a schedule had passed. That issue is [fixed](bugs/failing-seeds-of-961fa7e8.md), and the seed is a regression again |
 | `73aef984` | The limit of 10 s at the onset of an overload, which `ea1216ba` had added, became an expected failure and a known issue |
 | `90e1a3bb` and `65ea3085`, cuts | No write waits for another payload now. But it waits for its own payload to reach the other members: up to 3 s for an eighth of them, and else up to 30 s instead of 8. Promise 25 is unchanged and allows 1.5 s, and `NoStarvation` allows 5 s and several merges. The known issue had been deleted. It is listed again, with the expected failure `a_ready_write_waits_for_one_pause_while_other_members_lack_its_payload` |
-| `f2d3fbd0`, repeated reads | A withdrawal for an unstored retraction that ends within 60 s, although the runner does not know that an fsync was slow. Promise 12 permits it for a slow disk, and no repeated read is easier to pass later. The simulation's `Availability` requires a late or refused record, so only a delay in the node's own driver goes unseen |
-| `c4f3560e` and `f3beb595`, fewer tests at once | The cases, limits and seeds are the same, and a failed step still fails the script. But the cases no longer stall each other, which had probably shown [a bug](bugs/blocked-log-stalls-writes.md). That has its own script now |
-| `584e2192`, the manual's fleets | The guides run on 3 nodes, and the manual starts 5. There an entry node may lack a write that it has acknowledged, so a next command without `--wait` may miss it. No promise excludes that |
+| `f2d3fbd0`, repeated reads | A withdrawal for an unstored retraction that ends within 60 s, although the runner does not know that an fsync was slow. Promise 12 permits it for a slow disk, and no repeated read is easier to pass later. The simulation's `Availability` requires a late or refused record, so only a delay in the node's own driver goes unseen. Reverted since, after [the fix](bugs/slow-fsync-withdraws-pool.md) |
+| `c4f3560e` and `f3beb595`, fewer tests at once | The cases, limits and seeds are the same, and a failed step still fails the script. But the cases no longer stall each other, which had probably shown [a bug](bugs/blocked-log-stalls-writes.md). That has its own script now, and the scenario `slow-fsyncs` injects the stall |
+| `584e2192`, the manual's fleets | The guides run on 3 nodes, and the manual starts 5. There an entry node may lack a write that it has acknowledged, so a next command without `--wait` may miss it. No promise excludes that. Reverted since, after [the fix](bugs/entry-node-lacks-own-write.md) |
 
 ## As strict
 

@@ -40,3 +40,7 @@ No limit, workload or seed changed. A stall of over 5 s that has another origin 
 
 The other tests with real nodes depend on the same 1 s and 5 s. `scripts/test` therefore gives each test 4 cores, where a Rust test had 1 and a case
 script 2, and flushes the file system before each suite.
+
+## Since then
+
+The withdrawal was [a bug](bugs/slow-fsync-withdraws-pool.md). After its fix, the repeated reads were reverted. The quick scenario `slow-fsyncs` injects stalls of 3 s and 12 s on every node, and permits no failed read.
