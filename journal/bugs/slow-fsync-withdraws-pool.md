@@ -6,7 +6,7 @@
 - **Fix:** Once any record has waited 1 s, publishers treat the contributions of all received retractions as retracted. A job with a removal, or a cancelled one, stops waiting for an fsync of the history that has run for 1 s.
   The pool is withdrawn only if neither the fsync nor a version follows within 15 s plus two merges, as on a frozen file system, or if the disk refuses the record.
 - **A refused retraction has no effect.** A record leaves its entry node only in phase two, after which no write is refused. Only the selection of sets sees an unstored one, so no payload is deleted and no plan changes.
-- **Tests:** `a_slow_disk_publishes_received_retractions_and_keeps_their_payloads`, `a_stream_of_retractions_withdraws_no_pool_on_slow_disks`, the scenario `slow-fsyncs`, and the script `slow_fsync_withdraws_pool`.
+- **Tests:** `a_slow_disk_publishes_received_retractions_and_keeps_their_payloads`, `a_stream_of_retractions_withdraws_no_pool_on_slow_disks`, the scenario `slow-fsyncs`, and the scripts `slow_fsync_withdraws_pool` and `retraction_waits_for_stalled_fsync`.
 
 ## Cost
 
@@ -14,6 +14,9 @@
   the loss of all memory. Waiting for 1 s keeps healthy disks out of this case.
 - A power loss during such an fsync removes that version from the node's history.
 - A disk that hangs serves the contribution for 16 s plus two merges, instead of 1.75 s. It is unready after 5 s, as before.
+
+A first form of `slow-fsyncs` delayed every fsync by 3 s under the heavy load. FUSE serializes those of one directory with its lookups, so the queue grew without a limit and merges could not open their payloads.
+One of 8 nodes withdrew the pool after 36 s. That is a disk without throughput, so the scenario now stalls all fsyncs until one moment, as in the failed run. The scripts delay every fsync, with `strace`.
 
 ## Replaced checks
 

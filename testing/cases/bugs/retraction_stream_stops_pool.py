@@ -23,7 +23,9 @@ def find_violations(is_control):
         cluster.wait_until_ready(cluster.nodes)
         base = create_random_tensors(0, {"weight": BASE_ELEMENT_COUNT, "bias": 64})
         cluster.send_write(0, "PUT", f"{PATH}?strategy=dare_linear&density=0.5&mask=redraw", base)
-        push_body = lambda body: cluster.send_write(0, "POST", f"{PATH}/contributions?force=true", body)["contribution_id"]
+        push_body = lambda body: cluster.send_write(0, "POST", f"{PATH}/contributions?force=true", body)[
+            "contribution_id"
+        ]
         # Each version rereads the large deltas.
         kept_ids = {push_body(create_random_tensors(seed, {"weight": BASE_ELEMENT_COUNT})) for seed in range(1, 9)}
         ids = list(executor.map(lambda seed: push_body(create_random_tensors(seed, {"bias": 64})), range(PUSH_COUNT)))

@@ -78,14 +78,6 @@ pub fn flip_bit(path: &Path, offset: u64, bit_index: u32) -> Result<bool> {
     }
 }
 
-pub struct SyncDelay<'a>(&'a Context);
-
-impl Drop for SyncDelay<'_> {
-    fn drop(&mut self) {
-        self.0.disks.iter().for_each(|disk| disk.set_sync_delay(std::time::Duration::ZERO));
-    }
-}
-
 impl Context {
     /// Kills `node` and calls `change` with its data directory.
     pub fn change_disk(&self, node: usize, change: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
@@ -160,13 +152,6 @@ impl Context {
         let repair =
             |context: &Self, node: usize| context.disks[node].set_sync_error_probability(0.0);
         DiskFault { context: self, node, repair, _fault }
-    }
-
-    /// Delays every fsync until the result is dropped. The history records no fault, so no check is excused.
-    pub fn delay_syncs(&self, delay: std::time::Duration) -> SyncDelay<'_> {
-        self.log_step(format!("delay the fsyncs of every node by {delay:?}"));
-        self.disks.iter().for_each(|disk| disk.set_sync_delay(delay));
-        SyncDelay(self)
     }
 
     /// Fails the reads of the file `name` in the data directory, also under a later name.

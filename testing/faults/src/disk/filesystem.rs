@@ -293,8 +293,8 @@ impl Filesystem for ModelFilesystem {
         if let Err(error) = model.start_sync(inode.0) {
             return reply.error(error);
         }
-        let duration = model.sync_delay + model.rng.random_range(Duration::ZERO..MAX_SYNC_DELAY);
-        let end_time = Instant::now() + duration;
+        let duration = model.rng.random_range(Duration::ZERO..MAX_SYNC_DELAY);
+        let end_time = model.stall_end.max(Instant::now() + duration);
         self.syncs.send((end_time, reply)).expect("the thread runs until the sender is dropped");
     }
 

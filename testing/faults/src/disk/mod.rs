@@ -58,8 +58,8 @@ impl SimulatedDisk {
         self.model.lock().sync_error_probability = probability;
     }
 
-    pub fn set_sync_delay(&self, delay: std::time::Duration) {
-        self.model.lock().sync_delay = delay;
+    pub fn stall_syncs(&self, end_time: std::time::Instant) {
+        self.model.lock().stall_end = end_time;
     }
 
     /// Makes every read of the files with these inode numbers give EIO, unless the kernel has cached it.

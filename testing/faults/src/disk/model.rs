@@ -55,8 +55,8 @@ pub struct Counters {
 pub struct Model {
     pub capacity: u64,
     pub sync_error_probability: f64,
-    /// It is added to each fsync that starts.
-    pub sync_delay: std::time::Duration,
+    /// No fsync that starts now ends before this time.
+    pub stall_end: std::time::Instant,
     /// The inodes whose reads give EIO.
     pub unreadable_numbers: HashSet<u64>,
     pub is_powered: bool,
@@ -117,7 +117,7 @@ impl Model {
         Self {
             capacity: DEFAULT_CAPACITY,
             sync_error_probability: 0.0,
-            sync_delay: std::time::Duration::ZERO,
+            stall_end: std::time::Instant::now(),
             unreadable_numbers: HashSet::new(),
             is_powered: true,
             counters: Counters::default(),

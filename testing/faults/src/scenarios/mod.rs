@@ -214,7 +214,7 @@ pub const SCENARIOS: &[Scenario] = &[
     define_scenario!("fsync-errors", disks::fail_syncs, quick_load: HEAVY, configure: Setup::use_three_nodes),
     define_scenario!("read-errors-at-start", read_errors::fail_reads_at_start, loads: &[Load::Normal], quick_load: NORMAL, configure: Setup::use_three_nodes),
     define_scenario!("fsync-errors-one-node", disks::fail_syncs_on_one_node, configure: Setup::use_simulated_disks),
-    define_scenario!("slow-fsyncs", slow_disks::delay_syncs, quick_load: HEAVY, configure: Setup::use_simulated_disks),
+    define_scenario!("slow-fsyncs", slow_disks::stall_syncs, quick_load: HEAVY, configure: Setup::use_simulated_disks),
     define_scenario!("withheld-payload", publishing::withhold_payload, quick_load: NORMAL),
     define_scenario!("steady-writes", publishing::write_steadily),
     define_scenario!("retraction-stream", publishing::retract_faster_than_merges, loads: &[Load::Normal], configure: publishing::configure_slow_merges),

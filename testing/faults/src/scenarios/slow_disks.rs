@@ -1,47 +1,37 @@
-//! The fsyncs of all nodes are slow at once, as on one busy storage system.
-//! FUSE locks a file or directory during its fsync, so writes and renames stall too.
+//! The fsyncs of all nodes stall at once, as on one busy storage system. FUSE locks a file or a directory
+//! during its fsync, so some writes stall too. The history records no fault, so no check is excused.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use anyhow::Result;
 use tokio::time::Instant;
 
-use crate::context::{Context, sleep_seconds};
+use crate::context::Context;
 
-const SLOW_SYNC_DELAY: Duration = Duration::from_secs(3);
+const SHORT_STALL_TIME: Duration = Duration::from_secs(3);
 /// The longest stall that 16 concurrent cases have caused on one disk.
-const STALLED_SYNC_DELAY: Duration = Duration::from_secs(12);
+const LONG_STALL_TIME: Duration = Duration::from_secs(12);
+/// Reads are also checked for this long after a stall, while its writes are published.
+const RECOVERY_TIME: Duration = Duration::from_secs(3);
 
-/// No read fails while the load pushes and retracts. Then every node serves a retraction before any has stored it.
-pub async fn delay_syncs(context: &Context) -> Result<()> {
+/// Returns when the stall ends.
+fn stall_all_disks(context: &Context, duration: Duration) -> Instant {
+    context.log_step(format!("stall the fsyncs of every node for {duration:?}"));
+    let end_time = Instant::now() + duration;
+    context.disks.iter().for_each(|disk| disk.stall_syncs(end_time.into_std()));
+    end_time
+}
+
+/// No read fails while a retraction and the load wait for the disks.
+pub async fn stall_syncs(context: &Context) -> Result<()> {
     let nodes = context.list_nodes();
-    let pushes = [context.publish_push(&nodes).await?, context.publish_push(&nodes).await?];
-    let retractions = pushes.map(|push| push.to_retraction());
-    let delay = context.delay_syncs(SLOW_SYNC_DELAY);
-    let end_time = Instant::now() + 5 * SLOW_SYNC_DELAY;
-    tokio::try_join!(
-        context.publish_write(&retractions[0], &nodes),
-        context.require_successful_reads(end_time),
-    )?;
-    drop(delay);
-    context.stop_load().await?;
-    context.wait_until_recovered().await?;
-    // The last versions' fsyncs end.
-    sleep_seconds(SLOW_SYNC_DELAY.as_secs_f64()).await;
-
-    let delay = context.delay_syncs(STALLED_SYNC_DELAY);
-    let end_time = Instant::now() + STALLED_SYNC_DELAY;
-    let require_publication = async |node: usize| {
-        context.wait_until_published(&retractions[1], &[node]).await?;
-        ensure!(Instant::now() < end_time, "node {node} has waited for its fsync");
-        Ok(())
-    };
-    tokio::try_join!(
-        context.save_write(&retractions[1], nodes[0]),
-        try_join_all(nodes.iter().copied().map(require_publication)),
-        context.require_successful_reads(end_time),
-    )?;
-    drop(delay);
+    for duration in [SHORT_STALL_TIME, LONG_STALL_TIME] {
+        let retraction = context.publish_push(&nodes).await?.to_retraction();
+        let end_time = stall_all_disks(context, duration);
+        tokio::try_join!(
+            context.publish_write(&retraction, &nodes),
+            context.require_successful_reads(end_time + RECOVERY_TIME),
+        )?;
+    }
     context.wait_until_recovered().await
 }
