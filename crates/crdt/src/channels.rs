@@ -3,69 +3,69 @@
 //! A channel is a register like a slot, with the same order: its **head** is the highest-ordered
 //! promotion, and a promotion is ordered directly after the head that it observed.
 
+mod history;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use mergemesh_types::{Hash, defects::Defect};
+use serde::{Deserialize, Serialize};
 
+use self::history::PromotionHistory;
 use crate::{
-    ChannelVersion, PinnedVersion, Promotion, Record, SlotOrder, record::PINNED_VERSION_COUNT,
+    ChannelVersion, PinnedVersion, Promotion, Record, SlotOrder, lazy_map::Cache,
+    pools::Uncompared, record::PINNED_VERSION_COUNT,
 };
 
 /// Keeps a promotion far below the record size limit. The next promotion resolves the rest.
 const MAX_RESOLVED_HEADS: usize = 256;
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Channel {
-    /// One record of each promotion, by its id.
-    promotions: BTreeMap<Hash, (Record, Promotion)>,
-    observed_ids: BTreeSet<Hash>,
     /// The head, and the promotions that no other has observed.
-    tips: BTreeSet<SlotOrder>,
-    head: SlotOrder,
+    tips: BTreeMap<SlotOrder, (Record, Promotion)>,
+    /// The observed promotions that are the head or may not have arrived.
+    observed_ids: Uncompared<BTreeSet<Hash>>,
+    /// The teams that have promoted.
+    teams: BTreeSet<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct ChannelSet(BTreeMap<String, Channel>);
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChannelSet {
+    channels: BTreeMap<String, Channel>,
+    history: PromotionHistory,
+}
 
 impl Channel {
-    fn apply_promotion(&mut self, record: &Record, promotion: Promotion) {
-        let order = promotion.compute_order();
-        self.observed_ids.extend(promotion.resolved_heads.iter().chain([&promotion.observed_head]));
-        self.head = self.head.max(order);
-        self.tips.insert(order);
-        self.tips.retain(|tip| *tip == self.head || !self.observed_ids.contains(&tip.id));
-        let attempt = self.promotions.get(&order.id);
-        if attempt.is_none_or(|(other, _)| record.get_sort_key() < other.get_sort_key()) {
-            self.promotions.insert(order.id, (record.clone(), promotion));
+    /// `is_new` is false if another record of the promotion has been applied.
+    fn apply_promotion(&mut self, record: &Record, promotion: Promotion, is_new: bool) {
+        let (order, observed_ids) = (promotion.compute_order(), &mut self.observed_ids.0);
+        observed_ids.extend(promotion.resolved_heads.iter().chain([&promotion.observed_head]));
+        self.teams.insert(promotion.team.clone());
+        let attempt = self.tips.get(&order);
+        if attempt.map_or(is_new, |(other, _)| record.get_sort_key() < other.get_sort_key()) {
+            self.tips.insert(order, (record.clone(), promotion));
         }
+        let head = self.tips.keys().next_back().copied();
+        self.tips.retain(|tip, _| Some(*tip) == head || !observed_ids.remove(&tip.id));
+    }
+
+    fn get_head_entry(&self) -> (&SlotOrder, &(Record, Promotion)) {
+        self.tips.last_key_value().expect("a channel has a promotion")
     }
 
     pub fn get_head_id(&self) -> Hash {
-        self.head.id
+        self.get_head_entry().0.id
     }
 
     pub fn get_head(&self) -> &(Record, Promotion) {
-        &self.promotions[&self.head.id]
-    }
-
-    pub fn iter_promotions(&self) -> impl Iterator<Item = &(Record, Promotion)> {
-        self.promotions.values()
-    }
-
-    pub fn get_promotion(&self, id: &Hash) -> Option<&(Record, Promotion)> {
-        self.promotions.get(id)
-    }
-
-    pub fn find_promotion(&self, team: &str, write_id: Hash) -> Option<&(Record, Promotion)> {
-        self.iter_promotions()
-            .find(|(_, promotion)| promotion.write_id == write_id && promotion.team == team)
+        self.get_head_entry().1
     }
 
     /// Iterates over the promotions that lost against a concurrent one, unless the head pins their
     /// version anyway. Each was acknowledged, so its version stays pinned until the next promotion.
     pub fn iter_conflicts(&self) -> impl Iterator<Item = &(Record, Promotion)> {
         let (_, head) = self.get_head();
-        self.tips.iter().map(|tip| &self.promotions[&tip.id]).filter(|(_, promotion)| {
+        self.tips.values().filter(|(_, promotion)| {
             let set_digest = promotion.current.version.set_digest;
             head.iter_versions().all(|pinned| pinned.version.set_digest != set_digest)
         })
@@ -86,18 +86,75 @@ impl ChannelSet {
     pub const INITIAL_HEAD: Hash = Hash([0; 32]);
 
     pub(crate) fn apply_promotion(&mut self, record: &Record, promotion: Promotion) {
-        self.0.entry(promotion.name.clone()).or_default().apply_promotion(record, promotion);
+        let is_new = self.history.insert_promotion(record, &promotion);
+        let channel = self.channels.entry(promotion.name.clone()).or_default();
+        channel.apply_promotion(record, promotion, is_new);
+    }
+
+    pub(crate) fn list_caches(&mut self) -> [&mut dyn Cache; 2] {
+        self.history.list_caches()
+    }
+
+    /// Derives the entries that [`Self::apply_promotion`] will read.
+    pub(crate) fn derive_entries(&self, promotion: &Promotion) {
+        self.history.derive_entries(promotion);
+    }
+
+    /// Reads every promotion of every channel.
+    pub fn iter_promotions(&self) -> impl Iterator<Item = &(Record, Promotion)> {
+        self.history.iter_promotions()
+    }
+
+    /// Iterates in id order over the promotions of the channel `name` by the request `write_id`.
+    pub fn iter_request_promotions(
+        &self,
+        name: &str,
+        write_id: Hash,
+    ) -> impl Iterator<Item = &(Record, Promotion)> + use<'_> {
+        self.history.iter_request_promotions(name, write_id)
+    }
+
+    pub fn find_promotion(
+        &self,
+        name: &str,
+        team: &str,
+        write_id: Hash,
+    ) -> Option<&(Record, Promotion)> {
+        self.iter_request_promotions(name, write_id).find(|(_, promotion)| promotion.team == team)
+    }
+
+    /// Returns whether a promotion of the channel `name` has pinned `set_digest`.
+    pub fn has_had_version(&self, name: &str, set_digest: Hash) -> bool {
+        self.history.get_version_moves(name, set_digest).is_some()
+    }
+
+    /// Returns true if `team` has promoted `set_digest` from `observed_head`, where `None` matches any
+    /// value. Without `set_digest`, any `observed_head` but the current head counts as a match.
+    pub fn may_have_promotion(
+        &self,
+        name: &str,
+        team: &str,
+        set_digest: Option<Hash>,
+        observed_head: Option<Hash>,
+    ) -> bool {
+        let Some(set_digest) = set_digest else {
+            return self.get_channel(name).is_some_and(|channel| {
+                channel.teams.contains(team) && observed_head != Some(channel.get_head_id())
+            });
+        };
+        let mut moves = self.history.get_version_moves(name, set_digest).into_iter().flatten();
+        moves.any(|(other, head)| other == team && observed_head.is_none_or(|it| it == *head))
     }
 
     pub fn get_channel(&self, name: &str) -> Option<&Channel> {
-        self.0.get(name).filter(|channel| {
+        self.channels.get(name).filter(|channel| {
             !Defect::HideContestedChannel.is_active() || channel.iter_conflicts().next().is_none()
         })
     }
 
     /// Iterates in name order.
     pub fn iter_channels(&self) -> impl Iterator<Item = (&str, &Channel)> {
-        self.0.iter().map(|(name, channel)| (name.as_str(), channel))
+        self.channels.iter().map(|(name, channel)| (name.as_str(), channel))
     }
 
     /// Returns the promotion of `version` that follows the head of the channel `name`.
@@ -129,11 +186,12 @@ impl ChannelSet {
             }
             current => (current.sequence.saturating_add(1), 0),
         };
-        let losers = channel.tips.iter().filter(|tip| **tip != channel.head).map(|tip| tip.id);
+        let losers =
+            channel.tips.keys().map(|tip| tip.id).filter(|id| *id != channel.get_head_id());
         let previous =
             head.iter_versions().filter(|pinned| pinned.version.set_digest != version.set_digest);
         Promotion {
-            observed_head: channel.head.id,
+            observed_head: channel.get_head_id(),
             resolved_heads: losers.take(MAX_RESOLVED_HEADS).collect(),
             minor,
             owner: head.owner.clone(),

@@ -10,6 +10,7 @@ mod channels;
 mod fleet;
 mod lazy_map;
 mod lifecycle;
+mod misses;
 mod or_set;
 mod pins;
 mod policy;
@@ -27,6 +28,7 @@ pub use archive::{MemoryArchive, RecordArchive, SharedArchive};
 pub use channels::{Channel, ChannelSet};
 pub use fleet::FleetFacts;
 pub use lifecycle::Lifecycle;
+pub use misses::{Misses, interrupt_read, is_read_interrupted, is_read_interruptible};
 pub use or_set::{
     Assignment, AssignmentError, ContributionChange, ContributionCounts, LiveContribution,
     Membership, OrSet, RollbackPrerequisite, SlotChange, Staging, Status, Tag, TeamSummary,

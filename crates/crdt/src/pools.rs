@@ -1,4 +1,5 @@
 mod ancestry;
+mod dry_run;
 mod pinned;
 mod push_rate;
 mod storage;

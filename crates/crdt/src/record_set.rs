@@ -99,6 +99,18 @@ impl RecordSet {
         Some(record)
     }
 
+    /// Reads the records that [`Self::insert`] may read for `record`, and returns whether that is new.
+    pub fn read_neighbors(&self, record: &Record) -> bool {
+        if self.has_record(record.get_id()) {
+            return false;
+        }
+        let pool_timeline = decode_first_hash(record).and_then(|id| self.pool_timelines.get(&id));
+        for timeline in pool_timeline.into_iter().chain([&self.timeline]) {
+            timeline.read_neighbors(&*self.archive, &record.get_sort_key());
+        }
+        true
+    }
+
     /// Iterates over the records whose id starts with the same 4 bytes as `id`.
     fn iter_candidates(&self, id: &Hash) -> impl Iterator<Item = Record> {
         let indexes = self.indexes_by_id.iter_record_indexes(get_short_id(id));
@@ -160,7 +172,7 @@ impl RecordSet {
     }
 
     /// Iterates in ascending order over the records in `range` whose first field is `pool_id`. Each may
-    /// cost a read of the disk, so a caller that holds the node's lock takes some hundreds at a time.
+    /// be unloaded, so a caller that holds the node's lock takes some hundreds at a time.
     pub fn iter_pool_records<R: RangeBounds<SortKey>>(
         &self,
         pool_id: &Hash,

@@ -139,7 +139,7 @@ proptest! {
     fn every_promotion_is_pinned_or_was_observed(steps in generate_steps()) {
         let mut replica = Replica::new();
         replica.receive(&run_steps(&steps));
-        let promotions = Vec::from_iter(replica.get_channel().iter_promotions().map(|entry| &entry.1));
+        let promotions = Vec::from_iter(replica.get_pool().channels.iter_promotions().map(|entry| &entry.1));
         let observed: BTreeSet<_> = (promotions.iter())
             .flat_map(|promotion| promotion.resolved_heads.iter().chain([&promotion.observed_head]))
             .collect();

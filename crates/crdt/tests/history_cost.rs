@@ -7,8 +7,9 @@ use std::{
 };
 
 use mergemesh_crdt::{
-    Add, AddDetails, Annotation, Attribution, Author, Operation, OrSet, PinnedVersion, Pools,
-    Record, RecordArchive, RecordSet, SlotKey, SlotName, Stage, split_batch,
+    ADMIN_SEQUENCE, Add, AddDetails, Annotation, Attribution, Author, Operation, OrSet,
+    PinnedVersion, Pools, Record, RecordArchive, RecordSet, SlotKey, SlotName, Stage, Status,
+    derive_rollback_id, split_batch,
 };
 use mergemesh_types::{
     BlobRef, ContributionSet, Hash, Norm, Weight, WriteAction, derive_contribution_id,
@@ -210,22 +211,20 @@ fn create_replica_with_promotions() -> Replica {
     replica
 }
 
-/// An open bug, like the next two; see README.md.
 #[test]
-#[should_panic(expected = "a past promotion takes")]
 fn a_past_promotion_costs_little_memory() {
     let size = create_replica_with_promotions().measure_write_size(Replica::promote_versions);
     assert!(size < 43, "a past promotion takes {size} bytes, expected under 43");
 }
 
 #[test]
-#[should_panic(expected = "promotions again")]
 fn a_start_applies_few_promotions() {
     let snapshot = create_replica_with_promotions().pools.create_snapshot();
     let replayed_count = snapshot.get_replayed_indexes().len();
     assert!(replayed_count < 100, "a start applies {replayed_count} promotions again");
 }
 
+/// An open bug; see README.md.
 #[test]
 #[should_panic(expected = "a purge reads")]
 fn planning_a_purge_reads_few_old_records() {
@@ -238,4 +237,40 @@ fn planning_a_purge_reads_few_old_records() {
         read_count < REPLACEMENT_COUNT as usize / 10,
         "a purge reads {read_count} records after {REPLACEMENT_COUNT} pushes"
     );
+}
+
+/// Counts the allocations of one status lookup after a batch has selected `slot_count` restricted contributions.
+fn count_status_allocations(slot_count: u32, write_id: Hash) -> usize {
+    let (mut pools, mut writes) = (Pools::default(), Vec::new());
+    for number in 0..slot_count {
+        let payload = BlobRef { hash: Hash::hash_bytes(&number.to_le_bytes()), size: 1 };
+        let (team, weight) = ("research".to_owned(), Weight::ONE);
+        let slot = SlotKey { team: team.clone(), name: SlotName::Named(format!("run-{number}")) };
+        let add = Add { pool_id: POOL_ID, payload, revision: 0, weight, team, label: None };
+        let restriction = Operation::RestrictActivation {
+            pool_id: POOL_ID,
+            payload_hash: payload.hash,
+            sequence: 1,
+        };
+        for operation in [Operation::Stage(Stage { add, slot: slot.name.clone() }), restriction] {
+            pools.apply(&Record::new(1, &operation));
+        }
+        let set = &pools.get_pool(&POOL_ID).unwrap().contributions;
+        writes.push(set.create_major_write(slot, derive_contribution_id(&payload.hash, 0), weight));
+    }
+    let id = writes[0].contribution_id;
+    for part in split_batch(POOL_ID, write_id, writes) {
+        pools.apply(&Record::with_details(2, &Operation::WriteSlots(part), ADMIN_SEQUENCE));
+    }
+    let (set, initial_count) =
+        (&pools.get_pool(&POOL_ID).unwrap().contributions, ALLOCATION_COUNT.get());
+    assert_eq!(set.get_status(&id), Some(Status::Live));
+    ALLOCATION_COUNT.get() - initial_count
+}
+
+#[test]
+fn a_lookup_of_one_contribution_decodes_no_batch() {
+    for write_id in [POOL_ID, derive_rollback_id(POOL_ID)] {
+        assert_eq!(count_status_allocations(1000, write_id), count_status_allocations(1, write_id));
+    }
 }

@@ -14,7 +14,8 @@ pub(crate) fn run_effect<T>(failure: T, work: impl FnOnce() -> T) -> T {
 /// Delivers events on the calling thread. A method that the driver calls to dispatch an effect must
 /// not use it, since the state is locked then; such a method returns its event or spawns the work.
 pub(crate) trait EventSink: Send + Sync {
-    /// Consumes `events` while the state is locked, so no effect is dispatched in between.
+    /// Consumes `events` while the state is locked, so no effect is dispatched in between. A message or a
+    /// stored record blocks the thread until the old records that it needs are loaded.
     fn send_events(&self, events: &mut dyn Iterator<Item = Event>);
 
     fn send_event(&self, event: Event) {

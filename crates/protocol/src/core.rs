@@ -12,6 +12,7 @@ mod chains;
 #[cfg(test)]
 mod copy_tests;
 mod encodings;
+mod old_records;
 mod outcomes;
 mod peers;
 mod publish;

@@ -6,6 +6,7 @@
 mod archive;
 mod frames;
 mod kept_logs;
+mod loaded_records;
 mod snapshot;
 #[cfg(test)]
 mod tests;

@@ -95,27 +95,30 @@ impl ContributionSet {
         removed_ids: impl IntoIterator<Item = Hash>,
         added: impl IntoIterator<Item = Contribution>,
     ) {
-        let mut changes: [(Vec<_>, Vec<_>); BUCKET_COUNT] = array::from_fn(|_| Default::default());
-        removed_ids.into_iter().for_each(|id| changes[get_bucket_index(&id)].0.push(id));
-        for entry in added {
-            changes[get_bucket_index(&entry.contribution_id)].1.push(entry);
-        }
-        for (index, (mut removed_ids, mut entries)) in changes.into_iter().enumerate() {
-            if removed_ids.is_empty() && entries.is_empty() {
-                continue;
+        let additions = added.into_iter().map(|entry| (entry.contribution_id, Some(entry)));
+        let mut changes =
+            Vec::from_iter(removed_ids.into_iter().map(|id| (id, None)).chain(additions));
+        // The stable sort keeps the last change of each id first.
+        changes.reverse();
+        changes.sort_by_key(|(id, _)| *id);
+        changes.dedup_by_key(|(id, _)| *id);
+        for changes in changes.chunk_by(|a, b| get_bucket_index(&a.0) == get_bucket_index(&b.0)) {
+            let (buckets, index) = (Arc::make_mut(&mut self.0), get_bucket_index(&changes[0].0));
+            let mut rest = &buckets.entries[index][..];
+            let mut entries = Vec::with_capacity(rest.len() + changes.len());
+            for (id, entry) in changes {
+                let unchanged_count = rest.partition_point(|old| old.contribution_id < *id);
+                entries.extend_from_slice(&rest[..unchanged_count]);
+                rest = &rest[unchanged_count..];
+                let old_count =
+                    usize::from(rest.first().is_some_and(|old| old.contribution_id == *id));
+                buckets.total_weight +=
+                    sum_weights(entry.as_slice()) - sum_weights(&rest[..old_count]);
+                rest = &rest[old_count..];
+                entries.extend(entry);
             }
-            let buckets = Arc::make_mut(&mut self.0);
-            let old = &buckets.entries[index];
-            removed_ids.sort_unstable();
-            entries.reverse();
-            entries.extend(
-                old.iter().filter(|old| removed_ids.binary_search(&old.contribution_id).is_err()),
-            );
-            // The stable sort merges sorted runs in linear time, and keeps the newest entry first.
-            entries.sort_by_key(|entry| entry.contribution_id);
-            entries.dedup_by_key(|entry| entry.contribution_id);
-            buckets.count = buckets.count + entries.len() - old.len();
-            buckets.total_weight += sum_weights(&entries) - sum_weights(old);
+            entries.extend_from_slice(rest);
+            buckets.count = buckets.count + entries.len() - buckets.entries[index].len();
             buckets.entries[index] = entries.into();
         }
     }
@@ -127,11 +130,13 @@ impl ContributionSet {
         for (old, new) in pairs.filter(|(old, new)| !Arc::ptr_eq(old, new)) {
             let (mut old, mut new) = (&old[..], &new[..]);
             while let (Some(old_first), Some(new_first)) = (old.first(), new.first()) {
-                let order = old_first.contribution_id.cmp(&new_first.contribution_id);
-                if old_first != new_first {
-                    removed.extend(order.is_le().then_some(old_first));
-                    added.extend(order.is_ge().then_some(new_first));
+                if old_first == new_first {
+                    (old, new) = (&old[1..], &new[1..]);
+                    continue;
                 }
+                let order = old_first.contribution_id.cmp(&new_first.contribution_id);
+                removed.extend(order.is_le().then_some(old_first));
+                added.extend(order.is_ge().then_some(new_first));
                 old = &old[usize::from(order.is_le())..];
                 new = &new[usize::from(order.is_ge())..];
             }

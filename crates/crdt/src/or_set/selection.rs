@@ -527,6 +527,15 @@ impl OrSet {
 
     /// Lists the slot records from which another node derives the contribution's status.
     pub fn list_deciding_records(&self, contribution_id: &Hash) -> Vec<&Record> {
+        self.list_further_deciding_records(contribution_id, &mut BTreeSet::new())
+    }
+
+    /// Like [`Self::list_deciding_records`], but omits those of `listed_batches`, and adds the others' batches to it.
+    pub fn list_further_deciding_records(
+        &self,
+        contribution_id: &Hash,
+        listed_batches: &mut BTreeSet<BatchKey>,
+    ) -> Vec<&Record> {
         let Some(history) = self.slots.get_history(contribution_id) else { return Vec::new() };
         let batches = history.slots.iter().flat_map(|(slot, last_write)| {
             [
@@ -534,7 +543,8 @@ impl OrSet {
                 last_write.as_ref().map(|write| write.get_batch()),
             ]
         });
-        let batches: BTreeSet<_> = batches.flatten().collect();
+        let batches: BTreeSet<_> =
+            batches.flatten().filter(|it| listed_batches.insert(*it)).collect();
         let records = batches.into_iter().flat_map(|batch| self.iter_batch_records(batch));
         records.chain(history.iter_deciding_keeps()).collect()
     }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Pool, Pools};
 use crate::{
-    AnnotationSet, Operation, OrSet, Record, SharedArchive, pools::push_rate::RecentPushes,
+    AnnotationSet, ChannelSet, Operation, OrSet, Record, SharedArchive, lazy_map::Cache,
+    pools::push_rate::RecentPushes,
 };
 
 const BATCH_LENGTH: usize = 2048;
@@ -39,7 +40,7 @@ pub(super) struct Storage {
     replayed_indexes: Arc<Vec<u32>>,
 }
 
-/// What the records of contributions and annotations have given the pools. It shares their memory until they change.
+/// What the records of contributions, annotations and promotions have given the pools. It shares their memory until they change.
 #[derive(Serialize, Deserialize)]
 pub struct PoolsSnapshot {
     replayed_indexes: Arc<Vec<u32>>,
@@ -51,6 +52,7 @@ struct PoolSnapshot {
     pool_id: Hash,
     contributions: OrSet,
     annotations: AnnotationSet,
+    channels: ChannelSet,
     recent_pushes: RecentPushes,
     unpurged_payload: Option<Hash>,
 }
@@ -66,7 +68,8 @@ impl PoolsSnapshot {
 /// Returns whether the operation changes only what a [`PoolSnapshot`] has.
 fn is_in_snapshot(operation: &Operation) -> bool {
     use Operation::{
-        Add, Annotate, Keep, RestrictActivation, RestrictResubmission, Retract, Stage, WriteSlots,
+        Add, Annotate, Keep, Promote, RestrictActivation, RestrictResubmission, Retract, Stage,
+        WriteSlots,
     };
 
     matches!(
@@ -76,6 +79,7 @@ fn is_in_snapshot(operation: &Operation) -> bool {
             | WriteSlots(_)
             | Keep(_)
             | Annotate(_)
+            | Promote(_)
             | Retract { .. }
             | RestrictActivation { .. }
             | RestrictResubmission { .. }
@@ -83,14 +87,18 @@ fn is_in_snapshot(operation: &Operation) -> bool {
 }
 
 impl Pool {
+    fn iter_version_caches(&mut self) -> impl Iterator<Item = &mut dyn Cache> {
+        self.channels.list_caches().into_iter().chain([self.annotations.get_cache()])
+    }
+
     fn set_archive(&mut self, archive: &SharedArchive) {
         self.contributions.set_archive(archive);
-        self.annotations.get_cache().set_archive(archive);
+        self.iter_version_caches().for_each(|cache| cache.set_archive(archive));
     }
 
     fn evict_entries(&mut self) {
         self.contributions.evict_entries();
-        self.annotations.get_cache().evict_values(&|_| false);
+        self.iter_version_caches().for_each(|cache| cache.evict_values(&|_| false));
     }
 }
 
@@ -102,7 +110,7 @@ impl Pools {
         Self { storage, ..Self::default() }
     }
 
-    /// Drops what was derived for annotations and old contributions, if that exceeds the archive's
+    /// Drops what was derived for annotations, promotions and old contributions, if that exceeds the archive's
     /// cache capacity. Reads derive entries too, so a caller repeats this while no record arrives.
     pub fn limit_cache(&mut self) {
         self.evict_above(1);
@@ -113,7 +121,7 @@ impl Pools {
         self.storage.0.unchecked_count = 0;
         let counts = self.pools.values_mut().map(|pool| {
             pool.contributions.count_cached_entries()
-                + pool.annotations.get_cache().count_new_groups()
+                + pool.iter_version_caches().map(|cache| cache.count_new_groups()).sum::<usize>()
         });
         if counts.sum::<usize>() > archive.get_cache_capacity() / capacity_divisor {
             for pool in self.pools.values_mut() {
@@ -165,6 +173,7 @@ impl Pools {
                 pool_id: *pool_id,
                 contributions: pool.contributions.clone(),
                 annotations: pool.annotations.clone(),
+                channels: pool.channels.clone(),
                 recent_pushes: pool.recent_pushes.clone(),
                 unpurged_payload: pool.unpurged_payload.0,
             }
@@ -177,13 +186,19 @@ impl Pools {
 
     /// The pools must have had exactly the records of [`PoolsSnapshot::get_replayed_indexes`].
     pub fn restore_snapshot(&mut self, snapshot: PoolsSnapshot) {
-        for PoolSnapshot { pool_id, contributions, annotations, recent_pushes, unpurged_payload } in
-            snapshot.pools
+        for PoolSnapshot {
+            pool_id,
+            contributions,
+            annotations,
+            channels,
+            recent_pushes,
+            unpurged_payload,
+        } in snapshot.pools
         {
             let archive = self.storage.0.archive.clone();
             let pool = self.get_or_create_pool(pool_id);
             (pool.contributions, pool.recent_pushes) = (contributions, recent_pushes);
-            pool.annotations = annotations;
+            (pool.annotations, pool.channels) = (annotations, channels);
             archive.iter().for_each(|archive| pool.set_archive(archive));
             pool.unpurged_payload.0 = unpurged_payload;
             pool.update_spared_writes(None, false);

@@ -116,6 +116,13 @@ impl Timeline {
         }
     }
 
+    /// Reads the records that [`Self::insert_record`] may read for `key`, also after earlier insertions.
+    pub fn read_neighbors(&self, archive: &dyn RecordArchive, key: &SortKey) {
+        let position = self.find_position(archive, Bound::Included(key));
+        let Some(block) = self.blocks.get(self.find_block_index(position)) else { return };
+        IdDigest::from_records(archive, &block.indexes);
+    }
+
     /// `archive` must have the record, and this timeline must not.
     pub fn insert_record(&mut self, archive: &dyn RecordArchive, key: &SortKey, index: u32) {
         let position = self.find_position(archive, Bound::Included(key));

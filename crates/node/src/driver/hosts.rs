@@ -42,7 +42,7 @@ impl DriverHandle {
 
 impl EventSink for Driver {
     fn send_events(&self, events: &mut dyn Iterator<Item = Event>) {
-        self.lock_state().handle_events(events);
+        self.deliver_events(events);
     }
 }
 

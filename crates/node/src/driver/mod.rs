@@ -6,6 +6,7 @@
 mod conditions;
 mod effects;
 mod hosts;
+mod old_records;
 mod requests;
 mod waiters;
 
@@ -15,12 +16,12 @@ use std::{
     io,
     mem::take,
     ops::{Deref, DerefMut},
-    sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, Weak, mpsc},
+    sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError, Weak, mpsc},
     task::Waker,
     time::{Duration, Instant, SystemTime},
 };
 
-use mergemesh_crdt::Record;
+use mergemesh_crdt::{Record, SharedArchive, is_read_interrupted, is_read_interruptible};
 use mergemesh_protocol::{
     Config, Core, Event, Identity, LatencyHistogram, LinkId, Now, QueryId, QueryResult,
     ReplayedRecords, RequestId, RestoredState, RetentionConfig, WriteAck, WriteError,
@@ -83,6 +84,7 @@ pub(crate) struct Driver {
     components: Components,
     query_handler: OnceLock<QueryHandler>,
     state: Mutex<State>,
+    record_archive: SharedArchive,
     start: Instant,
     timer_change: Arc<Notify>,
     publication: Arc<Notify>,
@@ -92,6 +94,8 @@ pub(crate) struct State {
     pub core: Core,
     pub pools: HashMap<Hash, PoolVersions>,
     pub lock_hold_times: LatencyHistogram,
+    /// Whether a holder of the lock has panicked. The mutex's own flag also counts an interrupted read.
+    is_poisoned: bool,
     links: HashMap<LinkId, LinkHandle>,
     write_waiters: HashMap<RequestId, oneshot::Sender<Result<WriteAck, WriteError>>>,
     refresh_waiters: HashMap<RequestId, oneshot::Sender<()>>,
@@ -118,6 +122,7 @@ struct StateGuard<'a> {
     state: Option<MutexGuard<'a, State>>,
     driver: &'a Driver,
     lock_time: Instant,
+    was_panicking: bool,
     _wakeups: DeferredWakeups,
 }
 
@@ -137,6 +142,8 @@ impl DerefMut for StateGuard<'_> {
 
 impl Drop for StateGuard<'_> {
     fn drop(&mut self) {
+        self.is_poisoned |=
+            !self.was_panicking && std::thread::panicking() && !is_read_interrupted();
         let (message_wakers, chunk_wakers) =
             (take(&mut self.message_wakers), take(&mut self.chunk_wakers));
         let met_signals = take(&mut self.met_signals);
@@ -166,6 +173,7 @@ impl StateGuard<'_> {
 
     /// Delivers `events` and dispatches their effects, until no result is left to deliver.
     fn handle_events(&mut self, events: impl IntoIterator<Item = Event>) {
+        assert!(!is_read_interruptible(), "an interruptible read must not deliver an event");
         let (driver, state) = (self.driver, &mut **self);
         if driver.components.tasks.is_shut_down() {
             return;
@@ -233,8 +241,10 @@ impl Driver {
         if config.is_whole_fleet_start {
             core.declare_whole_fleet_start();
         }
+        let record_archive = core.get_records().get_archive().clone();
         let state = State {
             core,
+            is_poisoned: false,
             links: HashMap::new(),
             pools: HashMap::new(),
             lock_hold_times: LatencyHistogram::default(),
@@ -294,6 +304,7 @@ impl Driver {
                 components: Components { disk, tasks, transport, space, storage, merger, archive },
                 query_handler: OnceLock::new(),
                 state: Mutex::new(state),
+                record_archive,
                 start,
                 timer_change: Arc::default(),
                 publication: Arc::default(),
@@ -340,16 +351,26 @@ impl Driver {
     }
 
     fn lock_state(&self) -> StateGuard<'_> {
-        let try_lock =
-            |_| self.state.try_lock().inspect_err(|_| (0..8).for_each(|_| spin_loop())).ok();
+        let try_lock = |_| match self.state.try_lock() {
+            Ok(state) => Some(state),
+            Err(TryLockError::Poisoned(error)) => Some(error.into_inner()),
+            Err(TryLockError::WouldBlock) => {
+                (0..8).for_each(|_| spin_loop());
+                None
+            }
+        };
         let state = (0..*LOCK_ATTEMPT_COUNT).find_map(try_lock);
-        // A panic may have left the state inconsistent, and a restart recovers from the disk.
         let state =
-            state.or_else(|| self.state.lock().ok()).unwrap_or_else(|| std::process::abort());
+            state.unwrap_or_else(|| self.state.lock().unwrap_or_else(PoisonError::into_inner));
+        // A panic may have left the state inconsistent, and a restart recovers from the disk.
+        if state.is_poisoned {
+            std::process::abort();
+        }
         StateGuard {
             state: Some(state),
             driver: self,
             lock_time: Instant::now(),
+            was_panicking: std::thread::panicking(),
             _wakeups: DeferredWakeups::start(),
         }
     }

@@ -59,7 +59,7 @@ impl Node {
         let mut position = cursor.unwrap_or(TimeCursor(u64::MAX, Hash::default()));
         let (limit, mut versions, mut size) = (limit.unwrap_or(DEFAULT_PAGE_LIMIT), Vec::new(), 0);
         while let Some((annotated_at_ms, set_digest)) =
-            self.run_bulk_read(|| find_version_before(position)).await
+            self.run_bulk_read(|| self.read_with_loads(|| find_version_before(position))).await?
         {
             if versions.len() == limit || size > MAX_PAGE_SIZE {
                 return Ok(AnnotatedVersionPage { versions, next_cursor: Some(position) });

@@ -113,13 +113,25 @@ impl Node {
         self.0.driver.read_state()
     }
 
+    /// Calls `read` until it needs no unloaded record, and loads those while the state is unlocked.
+    fn read_with_loads<T>(&self, mut read: impl FnMut() -> T) -> Result<T, ApiError> {
+        Ok(self.try_read_with_loads(&mut read)?.unwrap_or_else(read))
+    }
+
+    fn try_read_with_loads<T>(&self, read: impl FnMut() -> T) -> Result<Option<T>, ApiError> {
+        self.0.driver.try_read_with_loads(read).map_err(|error| {
+            let message = format!("this node cannot read an old record of records.log: {error}");
+            ApiError::new(ErrorCode::Internal, message)
+        })
+    }
+
     /// Runs `look_up`, and again after a refresh if it finds nothing, since the client may have
     /// just written through another node. Without the peers' answers it fails with `catching_up`.
     async fn look_up_with_refresh<T>(
         &self,
         look_up: impl Fn(&Core) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
-        let result = look_up(&self.read_state().core);
+        let result = self.read_with_loads(|| look_up(&self.read_state().core))?;
         if !result.as_ref().is_err_and(|error| {
             matches!(
                 error.code,
@@ -129,7 +141,7 @@ impl Node {
             return result;
         }
         self.synchronize_records().await?;
-        look_up(&self.read_state().core)
+        self.read_with_loads(|| look_up(&self.read_state().core))?
     }
 
     pub(crate) async fn resolve_pool(&self, address: &PoolAddress) -> Result<Hash, ApiError> {

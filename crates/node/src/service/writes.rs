@@ -49,7 +49,16 @@ impl Node {
         self.2.as_ref().map_or(Duration::ZERO, |request| request.start_time.elapsed())
     }
 
+    /// Loads the old records that the write's plan needs, so that it reads no disk under the lock.
+    pub(super) fn load_planned_records(&self, request: &WriteRequest) -> Result<(), ApiError> {
+        if self.0.driver.has_unloaded_records() {
+            self.try_read_with_loads(|| self.read_state().core.read_planned_records(request))?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn write(&self, request: WriteRequest) -> Result<WriteAck, ApiError> {
+        self.load_planned_records(&request)?;
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         self.wait_for_ack(result).await
     }
@@ -58,6 +67,7 @@ impl Node {
         &self,
         request: WriteRequest,
     ) -> Result<WriteAck, ApiError> {
+        self.load_planned_records(&request)?;
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         self.wait_for_result(result).await.map_err(|error| {
             let is_gone = matches!(error.get_cause(), WriteError::PayloadsGone(_));
@@ -148,6 +158,7 @@ impl Node {
         upload: UploadedFile,
         request: WriteRequest,
     ) -> Result<WriteAck, ApiError> {
+        self.load_planned_records(&request)?;
         let (UploadedFile { file, path, mut progress, .. }, mut is_durable) = (upload, false);
         let Some(mut path) = path else {
             return self.write_unstored_upload(file.blob.get_payload(), request).await;

@@ -7,7 +7,7 @@ use mergemesh_types::{BlobFile, Hash};
 use super::Core;
 use crate::{
     Config, Effect, Event, FleetHello, Identity, LinkId, Message, Now, QueryRequest, Release,
-    RestoredState, Summary,
+    ReplayedRecords, RestoredState, Summary,
     test_support::{create_file, create_payload},
     wire::LeasedBlob,
 };
@@ -36,10 +36,18 @@ fn measure_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<Durati
 }
 
 fn run_catch_up(peers: &[(u8, bool)], stall_time: Duration) -> Option<(Core, Now)> {
+    run_catch_up_with_records(peers, stall_time, ReplayedRecords::default())
+}
+
+pub(super) fn run_catch_up_with_records(
+    peers: &[(u8, bool)],
+    stall_time: Duration,
+    records: ReplayedRecords,
+) -> Option<(Core, Now)> {
     let (seeds, retention, mut now): (_, _, Now) = Default::default();
     let (identity, scrub_interval) = (create_identity(0, 0), Duration::from_secs(3600));
     let config = Config { identity, seeds, random_seed: 0, scrub_interval, retention };
-    let mut core = Core::new(config, RestoredState::default(), now);
+    let mut core = Core::with_records(config, records, RestoredState::default(), now);
     for (index, (id_byte, _)) in (1..).zip(peers) {
         let (link, peer) = (LinkId(index), create_identity(*id_byte, index));
         core.accept_member_link(now, link, peer);

@@ -29,8 +29,14 @@ impl UnpublishedWrites {
         self.slot_writes.push((write, now));
     }
 
-    pub fn remove_slot_writes(&mut self, is_published: impl Fn(&AppliedWrite) -> bool) {
-        self.slot_writes.retain(|(write, _)| !is_published(write));
+    /// Checks the `max_count` oldest writes. Only the oldest unpublished one decides the lag.
+    pub fn remove_slot_writes(
+        &mut self,
+        max_count: usize,
+        is_published: impl Fn(&AppliedWrite) -> bool,
+    ) {
+        let range = ..self.slot_writes.len().min(max_count);
+        self.slot_writes.extract_if(range, |(write, _)| is_published(write)).for_each(drop);
     }
 
     /// Moves the writes that the new version reflects into `histogram`.

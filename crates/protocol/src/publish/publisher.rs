@@ -32,7 +32,8 @@ use super::{
 };
 use crate::{
     Effect, MergeFailure, MergeOutput, PoolProblem, VersionReport, context::Context,
-    records::Gossip, transfer::SlotBacklog, write::MAX_RETRACTION_DELAY,
+    records::Gossip, rotation::MONITORED_PAGE_LENGTH, transfer::SlotBacklog,
+    write::MAX_RETRACTION_DELAY,
 };
 
 #[derive(Default)]
@@ -359,7 +360,8 @@ impl Publisher {
         self.slots.record_publication(view, self.ready.get_merged());
         self.assignments.record_publication();
         self.cuts.follower.record_publication();
-        self.unpublished.remove_slot_writes(|write| self.slots.is_write_published(write));
+        self.unpublished
+            .remove_slot_writes(usize::MAX, |write| self.slots.is_write_published(write));
         self.update_ready_set(view);
     }
 
@@ -498,7 +500,9 @@ impl Publisher {
             self.slots.check_timeouts(view);
             self.update_ready_set(view);
             self.update_pause_cause(view);
-            self.unpublished.remove_slot_writes(|write| self.slots.is_write_published(write));
+            self.unpublished.remove_slot_writes(MONITORED_PAGE_LENGTH, |write| {
+                self.slots.is_write_published(write)
+            });
         }
         // A disk that hangs stops the merge too, and reports no error.
         let timeout = self.jobs.get_late_retraction_timeout();

@@ -5,7 +5,7 @@ use mergemesh_types::Hash;
 
 use super::{
     Records,
-    reconciliation::answer_query,
+    reconciliation::{answer_query, read_answer},
     tuning::{MAX_RECORD_BYTES_PER_STEP, MAX_RECORDS_PER_STEP},
 };
 use crate::Message;
@@ -43,6 +43,13 @@ impl Records {
         let records = collect_step_records(tail.into_iter().flatten());
         let (size, is_complete) = (count_record_bytes(&records), tail_count == Some(records.len()));
         Response { step, size, message: Message::TailResponse { step, records, is_complete } }
+    }
+
+    /// Reads the records that the evaluation of a peer's `answer` needs.
+    pub fn read_answer_records(&self, answer: &[u8]) {
+        if !answer.is_empty() {
+            read_answer(&self.stored, answer);
+        }
     }
 
     /// Returns `None` if `query` is malformed.

@@ -22,7 +22,8 @@ use super::{
     state::Transfer,
     tuning::{
         BACKGROUND_SEARCH_INTERVAL, MAX_DIALED_HOLDERS, MAX_HASHES_PER_MESSAGE,
-        REQUEST_SEARCH_INTERVAL, SEARCH_CHECK_INTERVAL, SEARCH_PROBABILITY_FACTOR,
+        PROMPT_SEARCH_DELAY, REQUEST_SEARCH_INTERVAL, SEARCH_CHECK_INTERVAL,
+        SEARCH_PROBABILITY_FACTOR,
     },
 };
 use crate::{QueryId, QueryRow, REPLICA_COUNT, context::Context, peers::MemberFilter};
@@ -139,7 +140,11 @@ impl Transfers {
         silent_members.take_if(|(_, end_time)| now > *end_time);
         let dial = silent_members.clone().map(|(filter, _)| SearchAction::Dial(filter));
 
-        let (requested, others): (Vec<_>, Vec<_>) = (self.table.iter_monitored())
+        // Every search needs this much idle time, which no transfer of a backlog with holders has.
+        let is_idle = |it: &&Transfer| {
+            self.is_idle(view.blobs, now, &it.get_payload_id(), PROMPT_SEARCH_DELAY)
+        };
+        let (requested, others): (Vec<_>, Vec<_>) = (self.table.iter_monitored().filter(is_idle))
             .partition(|transfer| self.is_request_search_due(view, now, transfer));
         let background =
             others.into_iter().filter(|it| self.is_background_search_due(view, now, it));

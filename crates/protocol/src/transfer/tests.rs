@@ -24,6 +24,7 @@ use crate::{
     wire::{Availability, Offer, OfferState},
 };
 
+mod backlog;
 mod slow_nodes;
 mod slow_paths;
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Operation, Pool, Pools, Record, SlotWrite};
+use mergemesh_crdt::{BatchKey, Misses, Operation, Pool, Pools, Record, SlotWrite};
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use crate::{
@@ -22,8 +22,14 @@ fn iter_lifecycle_records(pool: &Pool) -> impl Iterator<Item = &Record> {
     creation.into_iter().chain(pool.lifecycle.get_deciding_record())
 }
 
-/// Lists the stored records from which another node derives the state of `topic`.
-fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) -> Vec<&'a Record> {
+/// Lists the stored records from which another node derives the state of `topic`. It omits those of
+/// `listed_batches`, and adds the others' batches to it, since one batch may decide thousands of topics.
+fn list_deciding_records<'a>(
+    pools: &'a Pools,
+    pool_id: &Hash,
+    topic: &Topic,
+    listed_batches: &mut BTreeSet<BatchKey>,
+) -> Vec<&'a Record> {
     let pool = pools.get_pool(pool_id);
     if let Topic::PoolName(name) = topic {
         let named = pools.iter_created().filter(|(_, definition, _)| definition.name == *name);
@@ -39,7 +45,9 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
         Topic::PoolName(_) => Vec::new(),
         Topic::Ancestry => pools.list_ancestry_records(pool_id),
         Topic::AncestorRemovals(payload_hash) => (pools.list_ancestor_ids(pool_id).iter())
-            .flat_map(|id| list_deciding_records(pools, id, &Topic::Removals(*payload_hash)))
+            .flat_map(|id| {
+                list_deciding_records(pools, id, &Topic::Removals(*payload_hash), listed_batches)
+            })
             .collect(),
         Topic::Policy => pool.policy.list_deciding_records(),
         Topic::Annotations(set_digest) => {
@@ -55,13 +63,15 @@ fn list_deciding_records<'a>(pools: &'a Pools, pool_id: &Hash, topic: &Topic) ->
             pins.chain(head).collect()
         }
         Topic::Slot(slot) => {
-            let head = set.get_head_write(slot).into_iter();
-            head.flat_map(|head| set.iter_batch_records(head.batch)).collect()
+            let head = set.get_head_write(slot).filter(|head| listed_batches.insert(head.batch));
+            head.into_iter().flat_map(|head| set.iter_batch_records(head.batch)).collect()
         }
         Topic::Pushes(id) => list_adds(id),
-        Topic::Selections(id) => set.list_deciding_records(id),
+        Topic::Selections(id) => set.list_further_deciding_records(id, listed_batches),
         Topic::LiveSlots(team) => (set.iter_team_live_ids(team))
-            .flat_map(|id| [set.list_deciding_records(id), list_adds(id)].concat())
+            .flat_map(|id| {
+                [set.list_further_deciding_records(id, listed_batches), list_adds(id)].concat()
+            })
             .collect(),
         Topic::Removals(payload_hash) => {
             let revision = set.get_open_revision(payload_hash);
@@ -113,8 +123,9 @@ impl Guard {
         max_size: usize,
     ) -> Self {
         let (mut guard, mut topic_size) = (Self { pool_id, ..Self::default() }, 0);
+        let mut listed_batches = BTreeSet::new();
         for topic in topics {
-            let records = list_deciding_records(pools, &pool_id, &topic);
+            let records = list_deciding_records(pools, &pool_id, &topic, &mut listed_batches);
             topic_size += postcard::to_stdvec(&topic).expect("a topic is serializable").len();
             let prefix_count = guard.observed_prefixes.len() + records.len();
             if topic_size + prefix_count * PREFIX_SIZE > max_size {
@@ -164,14 +175,25 @@ impl Guard {
             || definition.is_some_and(|it| self.topics.contains(&Topic::PoolName(it.name.clone())))
     }
 
+    /// Adds to `misses` the next unloaded records that [`Self::list_unobserved_records`] needs.
+    pub(crate) fn find_misses(&self, pools: &Pools, misses: &mut Misses) {
+        let mut listed_batches = BTreeSet::new();
+        for topic in &self.topics {
+            misses.run_read(|| {
+                list_deciding_records(pools, &self.pool_id, topic, &mut listed_batches)
+            });
+        }
+    }
+
     /// Lists the node's stored and unstored records on the topics that the guard has not observed.
     pub(super) fn list_unobserved_records(&self, records: &Records) -> Vec<Record> {
         if self.topics.is_empty() {
             return Vec::new();
         }
-        let pools = records.get_pools();
-        let stored =
-            self.topics.iter().flat_map(|topic| list_deciding_records(pools, &self.pool_id, topic));
+        let (pools, mut listed_batches) = (records.get_pools(), BTreeSet::new());
+        let stored = self.topics.iter().flat_map(|topic| {
+            list_deciding_records(pools, &self.pool_id, topic, &mut listed_batches)
+        });
         let unstored = records.iter_unstored().filter(|record| self.is_affected_by(pools, record));
         let mut unobserved: Vec<_> = (stored.chain(unstored))
             .filter(|record| !self.observed_prefixes.contains(&record.get_id().get_prefix()))

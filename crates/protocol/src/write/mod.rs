@@ -25,7 +25,7 @@ mod tuning;
 pub(crate) use self::{
     arbiter::Arbiter,
     coordinator::{
-        Coordinator, FinishedWrite, WriteOutput, check_upload, check_write,
+        Coordinator, FinishedWrite, WriteOutput, check_upload, check_write, read_planned_records,
         select_intended_replicas,
     },
     replica::{CommitOutcome, LeaseKey, Leases},

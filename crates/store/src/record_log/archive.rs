@@ -7,12 +7,15 @@ use std::{
     sync::Arc,
 };
 
-use mergemesh_crdt::{Record, RecordArchive};
+use mergemesh_crdt::{Record, RecordArchive, interrupt_read};
 use mergemesh_types::Hash;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::frames::{Frame, get_frame_size, read_frame};
+use super::{
+    frames::{Frame, get_frame_size, read_frame},
+    loaded_records::LoadedRecords,
+};
 use crate::read_errors::read_with_retries;
 
 /// About ten days of the records of 3,000 daily pushes, in about 20 MiB. A node needs no disk for them,
@@ -20,6 +23,8 @@ use crate::read_errors::read_with_retries;
 const RECENT_RECORD_COUNT: usize = 65_536;
 /// About 15 MiB of derived entries.
 const CACHE_CAPACITY: usize = 32_768;
+/// A second load in an aligned range of this many indexes loads all of it, since that suggests a scan.
+const READ_AHEAD_COUNT: u32 = 64;
 /// A location has a frame's offset above this many bits of its record's id. These detect a file that
 /// was overwritten with another log.
 const ID_BIT_COUNT: u32 = 24;
@@ -39,6 +44,7 @@ struct State {
     locations: Arc<Vec<u64>>,
     /// The records with the last indexes.
     recent_records: VecDeque<Record>,
+    loaded_records: LoadedRecords,
     /// By index, the records whose frame is unknown.
     unlocated_records: BTreeMap<u32, Record>,
     /// The offsets of the frames that were last read or written, whose records the state machine gets next.
@@ -67,12 +73,26 @@ pub(super) fn describe_damage(index: u32) -> io::Error {
     io::Error::other(format!("the frame of record {index} is damaged"))
 }
 
+impl State {
+    fn get_resident_record(&self, index: u32) -> Option<&Record> {
+        let recent_index =
+            (index as usize + self.recent_records.len()).checked_sub(self.locations.len());
+        let recent = recent_index.map(|index| &self.recent_records[index]);
+        recent.or_else(|| self.unlocated_records.get(&index))
+    }
+
+    fn find_in_memory(&mut self, index: u32) -> Option<Record> {
+        self.get_resident_record(index).cloned().or_else(|| self.loaded_records.find_record(index))
+    }
+}
+
 impl LogArchive {
     pub(super) fn new(file: File) -> Self {
         let state = State {
             file: Arc::new(file),
             locations: Arc::default(),
             recent_records: VecDeque::new(),
+            loaded_records: LoadedRecords::default(),
             unlocated_records: BTreeMap::new(),
             pending_offsets: HashMap::new(),
             total_size: 0,
@@ -140,10 +160,7 @@ impl LogArchive {
     /// Returns `None` if the frame is damaged, and fails if it is unreadable.
     pub(super) fn try_read_record(&self, index: u32) -> io::Result<Option<Record>> {
         let state = self.state.lock();
-        let recent_index =
-            (index as usize + state.recent_records.len()).checked_sub(state.locations.len());
-        let recent = recent_index.map(|index| &state.recent_records[index]);
-        if let Some(record) = recent.or_else(|| state.unlocated_records.get(&index)) {
+        if let Some(record) = state.get_resident_record(index) {
             return Ok(Some(record.clone()));
         }
         let (file, location) = (state.file.clone(), state.locations[index as usize]);
@@ -172,9 +189,40 @@ impl RecordArchive for LogArchive {
     }
 
     fn read_record(&self, index: u32) -> Record {
-        read_with_retries(|| self.try_read_record(index))
-            .and_then(|record| record.ok_or_else(|| describe_damage(index)))
-            .unwrap_or_else(|error| exit_after_loss(&error))
+        let record = self.state.lock().find_in_memory(index);
+        record.unwrap_or_else(|| {
+            interrupt_read(index);
+            read_with_retries(|| self.try_read_record(index))
+                .and_then(|record| record.ok_or_else(|| describe_damage(index)))
+                .unwrap_or_else(|error| exit_after_loss(&error))
+        })
+    }
+
+    fn has_unloaded_records(&self) -> bool {
+        let state = self.state.lock();
+        state.locations.len() > state.recent_records.len()
+    }
+
+    fn load_record(&self, index: u32) -> io::Result<()> {
+        let start = index - index % READ_AHEAD_COUNT;
+        let range = start..self.get_count().min(start + READ_AHEAD_COUNT);
+        let mut state = self.state.lock();
+        if state.find_in_memory(index).is_some() {
+            return Ok(());
+        }
+        let (loaded_indexes, unloaded_indexes): (Vec<_>, Vec<_>) =
+            range.partition(|other| state.find_in_memory(*other).is_some());
+        drop(state);
+        let record = self.try_read_record(index)?;
+        let record = record.unwrap_or_else(|| exit_after_loss(&describe_damage(index)));
+        let others =
+            unloaded_indexes.into_iter().filter(|it| *it != index && !loaded_indexes.is_empty());
+        // The caller may not need the others, so their failures are ignored.
+        let others = others.map_while(|other| Some((other, self.try_read_record(other).ok()??)));
+        for (index, record) in others.chain([(index, record)]) {
+            self.state.lock().loaded_records.insert_record(index, record);
+        }
+        Ok(())
     }
 
     fn get_cache_capacity(&self) -> usize {

@@ -322,3 +322,20 @@ fn an_old_record_is_read_again_after_an_error() {
     let _fault = ReadFault::inject_repeatedly(&log.path, 0..1, 2);
     assert_eq!(log.archive.read_record(0), records[0]);
 }
+
+#[test]
+fn an_interruptible_read_needs_a_load_whose_failure_is_returned() {
+    let directory = tempfile::tempdir().unwrap();
+    let (log, records, _) = create_long_log(directory.path());
+    let mut misses = mergemesh_crdt::Misses::default();
+    let fault = ReadFault::inject_repeatedly(&log.path, 0..1, 2);
+    assert_eq!(misses.try_read(|| log.archive.read_record(0)), None);
+    assert_eq!(Vec::from_iter(std::mem::take(&mut misses.0)), [0]);
+    assert!(log.archive.load_record(0).is_err());
+    drop(fault);
+    // The second load reads ahead.
+    [0, 1].into_iter().for_each(|index| log.archive.load_record(index).unwrap());
+    let loaded = misses.try_read(|| Vec::from_iter((0..64).map(|it| log.archive.read_record(it))));
+    assert_eq!(loaded.unwrap(), records[..64]);
+    assert_eq!(misses.try_read(|| log.archive.read_record(64)), None);
+}

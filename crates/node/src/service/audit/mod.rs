@@ -163,7 +163,7 @@ impl Node {
         };
         let mut result = BatchResult::MoreRecords;
         for _ in 0..MAX_BATCH_COUNT {
-            result = self.run_bulk_read(&mut read_batch).await;
+            result = self.run_bulk_read(|| self.read_with_loads(&mut read_batch)).await?;
             if result != BatchResult::MoreRecords {
                 break;
             }

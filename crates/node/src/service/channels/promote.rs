@@ -6,7 +6,7 @@ use mergemesh_api::{
     ApiError, ErrorCode, PoolAddress, Principal, PromoteParameters, PromoteResponse,
     VersionParameters, VersionSelector, parse_requirements, validate_channel_name,
 };
-use mergemesh_crdt::{Channel, PinnedVersion, Promotion, Record};
+use mergemesh_crdt::{PinnedVersion, Pool, Promotion};
 use mergemesh_protocol::{
     Action, ActionKind, BlobOwner, ChannelError, PromoteRequest, WriteError, WriteRequest,
 };
@@ -61,10 +61,13 @@ impl Node {
         &self,
         pool_id: Hash,
         name: &str,
-        find: impl Fn(&Channel) -> Option<&(Record, Promotion)>,
+        request_id: Option<Hash>,
+        is_match: impl Fn(&Promotion) -> bool,
     ) -> Option<PinnedVersion> {
         let core = &self.read_state().core;
-        Some(find(find_channel(core, pool_id, name).ok()?)?.1.current.version)
+        let channels = &core.get_pools().get_pool(&pool_id)?.channels;
+        let mut promotions = channels.iter_request_promotions(name, request_id?);
+        promotions.find(|(_, it)| is_match(it)).map(|(_, it)| it.current.version)
     }
 
     /// Returns the channel's head, and its previous version at that head.
@@ -119,23 +122,16 @@ impl Node {
         parameters: &PromoteParameters,
     ) -> bool {
         let core = &self.read_state().core;
-        let Ok(channel) = find_channel(core, pool_id, name) else { return false };
+        let Some(Pool { channels, .. }) = core.get_pools().get_pool(&pool_id) else { return false };
         let guard = create_guard(parameters.head, parameters.request_id.as_deref());
         if let Some(write_id) = guard.request_id {
-            return channel.find_promotion(team, write_id).is_some();
+            return channels.find_promotion(name, team, write_id).is_some();
         }
-        let selector = VersionSelector::parse(parameters.version.as_deref());
-        channel.iter_promotions().any(|(_, promotion)| {
-            let has_version = match selector {
-                Ok(VersionSelector::Digest(digest)) => {
-                    digest == promotion.current.version.set_digest
-                }
-                _ => true,
-            };
-            promotion.team == team
-                && has_version
-                && guard.head.is_none_or(|head| head == promotion.observed_head)
-        })
+        let set_digest = match VersionSelector::parse(parameters.version.as_deref()) {
+            Ok(VersionSelector::Digest(set_digest)) => Some(set_digest),
+            _ => None,
+        };
+        channels.may_have_promotion(name, team, set_digest, guard.head)
     }
 
     pub async fn promote_version(
@@ -174,7 +170,8 @@ impl Node {
         name: &str,
         principal: &Principal,
     ) -> Option<Hash> {
-        let current = self.find_promoted(pool_id, name, |channel| Some(channel.get_head()))?;
+        let core = &self.read_state().core;
+        let current = find_channel(core, pool_id, name).ok()?.get_head().1.current.version;
         (!create_requester(principal).is_admin).then_some(current.set_digest)
     }
 
@@ -201,11 +198,9 @@ impl Node {
         let mut guard = create_guard(head, request_id.as_deref());
         // An earlier attempt, or the head that `previous` refers to, may be on other nodes only.
         self.refresh_heads().await?;
-        let repeated = guard.request_id.and_then(|write_id| {
-            self.find_promoted(pool_id, name, |channel| {
-                channel.find_promotion(&principal.team, write_id)
-            })
-        });
+        let repeated = self.read_with_loads(|| {
+            self.find_promoted(pool_id, name, guard.request_id, |it| it.team == principal.team)
+        })?;
         if let Some(promoted) = repeated {
             check_repetition(version.as_deref(), promoted.set_digest)?;
         } else if previous {
@@ -264,6 +259,7 @@ impl Node {
             }
             version = Some(requested.set_digest.to_string());
             let request = create_request(requested, contributions, uploads.is_some());
+            self.load_planned_records(&request)?;
             match self.write_version(uploads, request).await {
                 // A channel whose earlier model is lost must still be able to move on.
                 Err(WriteError::PayloadsGone(gone))
@@ -276,8 +272,9 @@ impl Node {
                 result => break (result.map_err(convert_write_error)?, requested),
             }
         };
-        let promoted =
-            self.find_promoted(pool_id, name, |channel| channel.get_promotion(&ack.subject_id));
+        // Only a request id can make the request a duplicate of another version's promotion.
+        let is_acknowledged = |it: &Promotion| it.compute_order().id == ack.subject_id;
+        let promoted = self.find_promoted(pool_id, name, guard.request_id, is_acknowledged);
         let PinnedVersion { set_digest, model, .. } = promoted.unwrap_or(requested);
         let (team, duplicate) = (&principal.team, ack.is_duplicate);
         tracing::info!(pool = %address, channel = name, %set_digest, team, duplicate, "promoted a version");

@@ -116,7 +116,7 @@ impl Node {
     }
 
     /// Calls `read_batch` with the count of entries that it may read under the lock, until it returns
-    /// false or those add up to `max_count`.
+    /// false or those add up to `max_count`. After an unloaded record it is called again, and must resume.
     pub(crate) async fn scan_in_batches(
         &self,
         max_count: usize,
@@ -124,7 +124,8 @@ impl Node {
     ) -> Result<(), ApiError> {
         let mut result = Ok(true);
         let read_batch = |batch: &[()]| {
-            result = read_batch(&self.read_state().core, batch.len());
+            result =
+                self.read_with_loads(|| read_batch(&self.read_state().core, batch.len())).flatten();
             matches!(result, Ok(true)).then_some(())
         };
         let bulk_reads = &self.0.limits.bulk_reads;

@@ -330,6 +330,7 @@ impl Node {
         let request_id = compute_rollback_request_id(set_digest, request_id.as_deref(), &heads);
         let request =
             WriteRequest::Rollback { pool_id, set_digest, contributions, slots, heads, request_id };
+        self.load_planned_records(&request)?;
         let result = self.prepare_write().start_write(request, Duration::ZERO);
         let WriteAck { replicas, replica_regions, is_duplicate, slots, .. } = self
             .wait_for_result(result)

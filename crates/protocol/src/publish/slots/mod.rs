@@ -31,7 +31,9 @@ use super::selection::{
 };
 use super::write_groups::DeferredWrites;
 use crate::{
-    publish::tuning::MAX_DEFERRED_PAYLOADS, rotation::list_next_page, transfer::SlotBacklog,
+    publish::tuning::MAX_DEFERRED_PAYLOADS,
+    rotation::{MONITORED_PAGE_LENGTH, list_next_page},
+    transfer::SlotBacklog,
 };
 
 #[derive(Clone, Default)]
@@ -49,6 +51,8 @@ pub(super) struct Slots {
     timeout_cursor: Option<SlotKey>,
     /// The slots that fetch another contribution than their winner.
     replaced_fetchers: BTreeSet<SlotKey>,
+    /// The slots that fetch a payload which the disk refuses.
+    refused_keys: BTreeSet<SlotKey>,
     /// See [`SlotInput::emptied_order`]. A slot that was never served empty has no entry.
     emptied_orders: BTreeMap<SlotKey, SlotOrder>,
     /// The slots that permit no version, each with the payload if the disk refuses one.
@@ -579,6 +583,8 @@ impl Slots {
         let precedes_rollback = missing_winner.is_some();
         set_membership(&mut self.rollback_blockers, key, is_awaited || blocks_rollback(input));
         set_membership(&mut self.changed, key, next != slot.published);
+        let is_refused = missing.iter().any(|it| it.state == ContributionState::RefusedByDisk);
+        set_membership(&mut self.refused_keys, key, is_refused);
         set_membership(&mut self.replaced_fetchers, key, missing.iter().any(|it| !it.is_winner));
         self.affected_ids.extend(slot.next.get_id().into_iter().chain(next.get_id()));
         let slot = self.unsettled.get_mut(key).expect("the slot has an entry");
@@ -647,12 +653,14 @@ impl Slots {
     }
 
     /// Iterates over the pending payloads without which no version is permitted, each with when its
-    /// slot's timeout started. `None` stands for a missing record.
+    /// slot's timeout started. `None` stands for a missing record. It visits only the first page of slots, which
+    /// the later ones enter as payloads arrive.
     pub fn iter_blocking_payloads(&self) -> impl Iterator<Item = (Option<PayloadId>, Duration)> {
-        let has_rollback = (self.blockers.values())
+        let has_rollback = (self.blockers.values().take(MONITORED_PAGE_LENGTH))
             .any(|(blocker, _)| matches!(blocker, Blocker::Rollback | Blocker::InitialRollback));
         let rollback_keys = self.rollback_blockers.iter().filter(move |_| has_rollback);
-        let payloads = self.blockers.keys().chain(rollback_keys).flat_map(|key| {
+        let keys = self.blockers.keys().chain(rollback_keys).take(MONITORED_PAGE_LENGTH);
+        let payloads = keys.flat_map(|key| {
             let slot = &self.unsettled[key];
             let pending = slot.missing.iter().filter(|it| it.state == ContributionState::Pending);
             pending.map(|missing| (missing.payload_id, slot.start_time))
@@ -662,7 +670,7 @@ impl Slots {
     }
 
     fn find_refused_rollback_payload(&self) -> Option<PayloadId> {
-        (self.rollback_blockers.iter())
+        (self.refused_keys.iter().filter(|key| self.rollback_blockers.contains(key)))
             .flat_map(|key| &self.unsettled[key].missing)
             .find(|missing| missing.state == ContributionState::RefusedByDisk)?
             .payload_id
@@ -670,6 +678,7 @@ impl Slots {
 
     /// Returns a payload without which no version is permitted, and that the node's disk refuses.
     pub fn find_refused_payload(&self) -> Option<PayloadId> {
+        self.refused_keys.first()?;
         self.blockers.values().find_map(|(blocker, payload_id)| match blocker {
             Blocker::PendingPayload(_) | Blocker::InitialRollback => None,
             Blocker::RefusedPayload(_) => *payload_id,

@@ -437,6 +437,15 @@ pub(crate) fn check_write(
     Ok(Planner::new(view.records, unix_ms).plan_write(request)?.is_duplicate)
 }
 
+/// Reads the records that the plan of `request` needs, and those that it would write again.
+pub(crate) fn read_planned_records(view: WriteView, unix_ms: u64, request: &WriteRequest) {
+    if view.is_caught_up
+        && let Ok(plan) = Planner::new(view.records, unix_ms).plan_write(request)
+    {
+        view.records.list_unsynced(&plan.records);
+    }
+}
+
 /// Returns the refusal of an upload that has lasted `upload_time`, if it has no quorum.
 pub(crate) fn check_upload(
     peers: &Peers,

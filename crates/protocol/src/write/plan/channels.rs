@@ -13,15 +13,16 @@ use crate::write::{
 
 /// Returns the promotion that an earlier attempt of `request` has made, or that makes it redundant.
 fn find_duplicate<'a>(
+    channels: &'a ChannelSet,
     channel: &'a Channel,
     request: &PromoteRequest,
 ) -> Option<&'a (Record, Promotion)> {
     let head = channel.get_head();
     let is_redundant =
         !request.is_guarded() && head.1.current.version.has_same_model(&request.version);
-    let repeated = request
-        .compute_write_id()
-        .and_then(|write_id| channel.find_promotion(&request.requester.team, write_id));
+    let repeated = request.compute_write_id().and_then(|write_id| {
+        channels.find_promotion(&request.name, &request.requester.team, write_id)
+    });
     repeated.or(is_redundant.then_some(head))
 }
 
@@ -47,9 +48,6 @@ fn check_move(
     let (name, head) = (request.name.clone(), channel.get_head_id());
     let current_digest = channel.get_head().1.current.version.set_digest;
     let set_digest = request.version.set_digest;
-    let has_version = |(_, promotion): &(Record, Promotion)| {
-        promotion.iter_versions().any(|earlier| earlier.version.set_digest == set_digest)
-    };
     match request.expected_digest {
         Some(expected_digest) if expected_digest != current_digest => {
             Err(ChannelError::UnexpectedVersion { name, current_digest, expected_digest })
@@ -58,7 +56,7 @@ fn check_move(
             Err(ChannelError::StaleHead { name, current_digest, head })
         }
         // It cannot be told from a delayed retry of the earlier promotion.
-        _ if !request.is_guarded() && channel.iter_promotions().any(has_version) => {
+        _ if !request.is_guarded() && pool.channels.has_had_version(&name, set_digest) => {
             Err(ChannelError::HeadRequired { name, set_digest })
         }
         _ => Ok(()),
@@ -109,8 +107,8 @@ impl Planner<'_> {
         let (mut plan, _) = self.plan_pool_copy(pool_id)?;
         let pool = self.pools.get_pool(pool_id).ok_or(WriteError::PoolNotFound)?;
         let channel = pool.channels.get_channel(name);
-        let duplicate =
-            channel.and_then(|channel| Some((channel, find_duplicate(channel, request)?)));
+        let duplicate = channel
+            .and_then(|channel| Some((channel, find_duplicate(&pool.channels, channel, request)?)));
         let (promotion, head) = if let Some((channel, (record, promotion))) = duplicate {
             // An unguarded request matches any team's promotion.
             if !request.is_guarded() {
