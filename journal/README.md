@@ -165,6 +165,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [A history that survives power losses and replaced nodes](durable-history.md)
 - [The cost of replaced contributions](history-cost.md)
 - [Old records out of memory](old-records.md)
+- [Old records outside the lock](old-records-outside-the-lock.md)
 
 ## Structure of the code
 

@@ -57,6 +57,9 @@ rejected: the admin cannot tell a dead node from one that is cut off, and that n
 A cold start counts the incarnations that its disk lists, less the removed ones. Counting the current ones would let 60 restarted nodes outvote the 40 that have the later writes.
 Removed nodes that reach no disk with the record cannot know of it, and start as any stale majority does.
 
+The entry of a removed member stays, at about 70 bytes. An expiry was considered and not built. Its address is the only way by which two sides that have removed each other meet again, and its id shows that a peer
+was once a member. A step of the clock would end both, and leave a cut-off node serving. The removal's record would stay in memory anyway.
+
 ## Wire 5
 
 Roots and buckets on its links cover its own view: the highest entry of each address, without those that it has expired. Comparing the whole directory would repeat a repair every 20 s on each link.
