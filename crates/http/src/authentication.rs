@@ -6,7 +6,7 @@ use axum::{
     BoxError,
     body::{Body, HttpBody},
     extract::{Request, State},
-    http::{HeaderMap, Method},
+    http::{HeaderMap, Method, header::CONTENT_TYPE},
     middleware::Next,
     response::Response,
 };
@@ -17,6 +17,7 @@ use mergemesh_node::NotReady;
 
 use crate::{
     error::{HttpError, HttpResult},
+    event_stream::EVENT_STREAM_TYPE,
     metrics::{create_metrics_response, encode_starting_metrics},
     state::{ServerState, SharedState},
 };
@@ -81,12 +82,15 @@ pub(crate) async fn authenticate_request(
         );
     }
 
-    let wait_until_invalid =
-        || Box::pin(wait_until_invalid(state.clone(), token.clone(), claims.clone()));
+    let wait_until_invalid = |needs_key| {
+        Box::pin(wait_until_invalid(state.clone(), token.clone(), claims.clone(), needs_key))
+    };
     if !request.body().is_end_stream() {
         request = request.map(|body| {
-            let mut chunks =
-                body.into_data_stream().map_err(BoxError::from).take_until(wait_until_invalid());
+            let mut chunks = body
+                .into_data_stream()
+                .map_err(BoxError::from)
+                .take_until(wait_until_invalid(true));
             Body::from_stream(stream::poll_fn(move |context| {
                 let next_chunk = chunks.poll_next_unpin(context);
                 next_chunk.map(|chunk| chunk.or_else(|| Some(Err(chunks.take_result()?.into()))))
@@ -95,9 +99,14 @@ pub(crate) async fn authenticate_request(
     }
     let mut response = next.run(request).await;
     response.extensions_mut().insert(claims.clone());
+    // A download completes after its key is dropped. An event stream would go on forever.
+    let is_event_stream =
+        response.headers().get(CONTENT_TYPE).is_some_and(|it| it == EVENT_STREAM_TYPE);
     Ok(response.map(|body| match body.size_hint().exact() {
         Some(_) => body,
-        None => Body::from_stream(body.into_data_stream().take_until(wait_until_invalid())),
+        None => Body::from_stream(
+            body.into_data_stream().take_until(wait_until_invalid(is_event_stream)),
+        ),
     }))
 }
 
@@ -105,11 +114,12 @@ async fn wait_until_invalid(
     state: Arc<ServerState>,
     token: String,
     claims: TokenClaims,
+    needs_key: bool,
 ) -> ApiError {
     let lifetime = Duration::from_millis(claims.expires_at_ms.saturating_sub(get_unix_time_ms()));
     let revocation = tokio::time::timeout(lifetime, state.node.wait_for_revocation(&claims));
     tokio::select! {
-        error = state.node.wait_for_key_removal(&token) => error,
+        error = state.node.wait_for_key_removal(&token), if needs_key => error,
         result = revocation => result.unwrap_or_else(|_| {
             ApiError::new(ErrorCode::Unauthenticated, "the token expired during the request")
         }),

@@ -14,6 +14,7 @@ use tokio::{sync::Semaphore, time::timeout};
 
 use crate::download::attach_permit;
 
+pub(crate) const EVENT_STREAM_TYPE: &str = "text/event-stream";
 /// Below the idle timeouts of clients and proxies.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const KEEP_ALIVE_COMMENT: &[u8] = b":\n\n";
@@ -65,7 +66,7 @@ pub(crate) fn create_event_response(events: BoxStream<'static, StreamEvent>) -> 
         let piece = piece.unwrap_or_else(|_| Some(KEEP_ALIVE_COMMENT.to_vec()))?;
         Some((Ok::<_, Infallible>(attach_permit(piece.into(), permit)), (pieces, permits)))
     });
-    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
+    let headers = [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-cache")];
     // By default nginx buffers a response, and a follower behind it would miss retractions.
     (headers, [("x-accel-buffering", "no")], Body::from_stream(body)).into_response()
 }
