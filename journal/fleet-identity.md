@@ -59,7 +59,3 @@ The connections of shared merges are no links. Each end accepts only a node id f
 ## Open
 
 **A block-level snapshot joins its fleet** (`a_block_level_snapshot_at_a_new_address_is_a_copy`). It has its original's inode and creation time. Its device and boot id differ, but so do those of a moved disk, which must start without a flag.
-
-**A fleet that stops between its union and the first link can start with a minority** (`a_minority_does_not_start_from_a_united_fleet_that_has_never_linked_with_its_own`). Any admitted peer that has caught up ends a node's wait for a majority,
-and a peer of the other fleet has none of the stopped majority's records. Asking for a majority whenever a union is stored would keep every later restart of a united fleet from following its peers.
-A fix needs durable evidence that the two fleets have synchronized, and must also apply to the catch-up reports that peers relay.

@@ -80,7 +80,7 @@ pub(crate) fn open_disk(
         ReplayedRecords::apply_records,
     )?;
     let members = load_members(&directory)?;
-    let has_seen_previous_release = record_previous_release(&directory, &members);
+    let has_seen_previous_release = record_previous_release(&directory, &members)?;
     // Without the ages, their periods only start again.
     let ages = directory.read_checked_file(RETENTION_FILE).unwrap_or_default();
     let disk = Disk {

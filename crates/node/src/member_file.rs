@@ -133,15 +133,18 @@ pub(crate) fn load_members(directory: &DataDirectory) -> io::Result<Vec<Arc<Memb
 
 /// Returns whether the directory has ever listed a node of the previous release. A marker file keeps that
 /// fact, since each member's entry changes with its upgrade.
-pub(crate) fn record_previous_release(directory: &DataDirectory, members: &[Arc<Member>]) -> bool {
-    if directory.get_path(UPGRADE_MARKER_NAME).exists() {
-        return true;
+pub(crate) fn record_previous_release(
+    directory: &DataDirectory,
+    members: &[Arc<Member>],
+) -> io::Result<bool> {
+    if directory.get_path(UPGRADE_MARKER_NAME).try_exists()? {
+        return Ok(true);
     }
     let is_listed = members.iter().any(|member| member.wire_version < PROTOCOL_VERSION);
     if is_listed && let Err(error) = directory.write_checked_file(UPGRADE_MARKER_NAME, &[]) {
         tracing::warn!(%error, "cannot create the file `{UPGRADE_MARKER_NAME}`");
     }
-    is_listed
+    Ok(is_listed)
 }
 
 /// Keeps a save from overwriting a later one that another thread has finished first.
@@ -230,7 +233,7 @@ mod tests {
             Identity { node_id: Hash([1; 32]), address: "b:1".into(), region: "us".into() };
         let results = [7, 6, 7].map(|wire_version| {
             let member = Member { wire_version, ..Member::new(identity.clone(), 1) };
-            record_previous_release(&directory, &[member.into()])
+            record_previous_release(&directory, &[member.into()]).unwrap()
         });
         assert_eq!(results, [false, true, true]);
     }

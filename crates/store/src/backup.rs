@@ -12,7 +12,7 @@ use mergemesh_crdt::Record;
 use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob};
 
 use crate::{
-    BlobReader, BlobStore, DataDirectory, KeyHistory, Reserve,
+    BlobReader, BlobStore, DataDirectory, KeyHistory, RecordLog, Reserve,
     blob_file::read_trailer,
     blob_store::names::parse_final_name,
     directory::{RESTORE_MARKER_NAME, key_fingerprints, lock_directory, sync_directory},
@@ -81,8 +81,12 @@ fn read_arriving_blob(path: &Path) -> io::Result<ArrivingBlob> {
 }
 
 impl BackupSource {
+    /// Fails if a block is unreadable, also one of a kept log. The result may repeat records.
     pub fn read_records(&self) -> io::Result<Vec<Record>> {
-        read_live_log(&self.0.join("records.log"))
+        let path = self.0.join("records.log");
+        // A node moves records from the log to a kept one at its start, and back once it has read them.
+        let read_kept_logs = || RecordLog::read_live_kept_logs(&path);
+        Ok([read_kept_logs()?, read_live_log(&path)?, read_kept_logs()?].concat())
     }
 
     pub fn read_key_history(&self) -> io::Result<KeyHistory> {
@@ -163,8 +167,16 @@ impl RestoreTarget {
         Ok(Self { directory, blobs })
     }
 
-    /// Every blob must be durable before this call.
-    pub fn commit_restore(self, records: &[Record], key_history: &KeyHistory) -> io::Result<()> {
+    /// Every blob must be durable before this call. If `is_finalized`, the previous release refuses the result.
+    pub fn commit_restore(
+        self,
+        records: &[Record],
+        key_history: &KeyHistory,
+        is_finalized: bool,
+    ) -> io::Result<()> {
+        if is_finalized {
+            self.directory.finalize_format()?;
+        }
         key_history.write_directory(&self.directory)?;
         write_log(&self.directory.get_path("records.log"), records)?;
         fs::remove_file(self.directory.get_path(RESTORE_MARKER_NAME))?;

@@ -196,12 +196,13 @@ impl DataDirectory {
     }
 
     fn initialize_format(&self) -> io::Result<()> {
-        let mut names = SUBDIRECTORIES.iter().chain(&["records.log", "reserve", "members"]);
-        if let Some(name) = names.find(|name| self.get_path(name).exists()) {
-            return Err(io::Error::other(format!(
-                "it contains `{name}` but no file `format`, so it is not a mergemesh data \
-                 directory; use an empty or new directory"
-            )));
+        for name in SUBDIRECTORIES.iter().chain(&["records.log", "reserve", "members"]) {
+            if self.get_path(name).try_exists()? {
+                return Err(io::Error::other(format!(
+                    "it contains `{name}` but no file `format`, so it is not a mergemesh data \
+                     directory; use an empty or new directory"
+                )));
+            }
         }
         self.write_format(FORMAT_VERSION)
     }

@@ -116,7 +116,7 @@ impl VersionLog {
     /// Reads only the last segment.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
         let mut segments = BTreeMap::new();
-        if directory.exists() {
+        if directory.try_exists()? {
             for entry in fs::read_dir(&directory)? {
                 let first_sequence = entry?.file_name().to_string_lossy().parse().ok();
                 segments.extend(first_sequence.map(|sequence| (sequence, None)));
@@ -472,6 +472,33 @@ mod tests {
         let entries = log.list_entries(u64::MAX, 50, |_| true).unwrap();
         assert!(entries.is_sorted_by(|a, b| a.publication.sequence > b.publication.sequence));
         assert_eq!(entries.len(), 41);
+    }
+
+    #[test]
+    fn a_listing_and_an_export_show_that_a_read_error_has_shortened_them() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = |name| VersionLog::open(directory.path().join(name)).unwrap();
+        let mut log = open_log("source");
+        append_versions(&mut log, 40);
+        let count_exported_versions = |log: &mut VersionLog| {
+            let bytes = log.export_versions(1, |_| true).unwrap();
+            open_log("target").import_versions(&bytes, &mut Default::default()).unwrap()
+        };
+        let fault = ReadFault::inject(&log.get_segment_path(1), 4096..4097);
+        assert!(count_exported_versions(&mut log) < log.list_prefixes(1).unwrap().len());
+        let mut log = open_log("source");
+        assert!(log.list_prefixes(1).unwrap().len() < 40 && log.is_segment_unread(1));
+        drop(fault);
+        assert!(log.list_prefixes(1).unwrap().len() == 40 && !log.is_segment_unread(1));
+        assert_eq!(count_exported_versions(&mut log), 40);
+    }
+
+    #[test]
+    fn a_failed_stat_of_the_directory_is_no_empty_history() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("loop");
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(VersionLog::open(path).is_err());
     }
 
     #[test]

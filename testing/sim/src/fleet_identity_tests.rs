@@ -210,7 +210,6 @@ fn a_wiped_and_cut_off_region_with_a_write_is_a_second_fleet_until_a_union() {
 }
 
 #[test]
-#[should_panic(expected = "node 0 serves without its fleet's last write (has_union: true)")]
 fn a_minority_does_not_start_from_a_united_fleet_that_has_never_linked_with_its_own() {
     for has_union in [false, true] {
         let mut world = World::start_with_wiped_group(0);

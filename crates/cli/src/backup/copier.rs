@@ -31,6 +31,9 @@ const MIN_READING_INTERVAL: Duration = Duration::from_secs(1);
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(15);
 /// An unreadable file is tried again after this time, since the node repairs it in place.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The delay before each attempt to copy the retained payloads.
+const RETAINED_COPY_DELAYS: [Duration; 4] =
+    [Duration::ZERO, Duration::ZERO, POLL_INTERVAL, FAILURE_TIMEOUT];
 
 /// What one run of `backup create` knows across its attempts.
 pub struct Progress {
@@ -438,30 +441,59 @@ impl<'a> Copier<'a> {
         }
     }
 
+    /// Adds the retained payloads of `files` to `selection`, and returns the cause of each failure by payload hash.
+    async fn copy_listed_blobs(
+        &mut self,
+        pools: &Pools,
+        files: &NodeFiles,
+        selection: &mut Selection,
+    ) -> Result<BTreeMap<Hash, String>> {
+        let (forms, mut causes) = (self.collect_forms(files), BTreeMap::new());
+        'payloads: for hash in
+            files.iter_payload_hashes().filter(|it| pools.get_blob_use(it) != BlobUse::Unused)
+        {
+            let chain = forms.find_chain(hash, selection).unwrap_or_default();
+            for task in self.create_tasks(files, chain) {
+                if self.failures.contains_key(&task.blob.hash) || !self.copy_blob(&task).await? {
+                    causes.insert(hash, self.failures[&task.blob.hash].2.clone());
+                    continue 'payloads;
+                }
+            }
+            let _ = forms.select_chain(hash, selection);
+        }
+        Ok(causes)
+    }
+
     /// Adds the retained payloads that the node holds, except those that it evicts before their turn.
+    /// A failed copy shows no eviction, so each attempt lists the files again.
     pub async fn copy_retained_blobs(
         &mut self,
         pools: &Pools,
         selection: &mut Selection,
     ) -> Result<()> {
-        let files = self.list_files(&[], false)?;
-        let node_forms = self.collect_forms(&files);
+        let reported_hashes = HashSet::<_>::from_iter(self.failures.keys().copied());
+        let mut causes = BTreeMap::new();
+        for (index, delay) in RETAINED_COPY_DELAYS.into_iter().enumerate() {
+            // The first listing may have missed a file that a rebase was replacing.
+            if index > 1 && causes.is_empty() {
+                break;
+            }
+            tokio::time::sleep(delay.min(self.progress.retry_timeout)).await;
+            self.failures.retain(|hash, _| reported_hashes.contains(hash));
+            let files = self.list_files(&[], false)?;
+            causes = self.copy_listed_blobs(pools, &files, selection).await?;
+        }
         let previous_forms = Forms::from_iter(
             self.reader.previous.iter_blobs().filter(|it| self.stored.contains_key(&it.hash)),
         );
-        for hash in
-            files.iter_payload_hashes().filter(|it| pools.get_blob_use(it) != BlobUse::Unused)
-        {
-            let chain = node_forms.find_chain(hash, selection).unwrap_or_default();
-            let mut is_stored = true;
-            for task in self.create_tasks(&files, chain) {
-                is_stored = is_stored
-                    && !self.failures.contains_key(&task.blob.hash)
-                    && self.copy_blob(&task).await?;
-            }
-            let _ =
-                if is_stored { &node_forms } else { &previous_forms }.select_chain(hash, selection);
+        for hash in causes.keys() {
+            let _ = previous_forms.select_chain(*hash, selection);
         }
+        causes.retain(|hash, _| !selection.contains_key(hash));
+        self.warnings.extend(causes.iter().map(|(hash, cause)| {
+            let payload = describe_payload(pools, hash);
+            format!("the backup omits the retained payload {payload}, which is unreadable: {cause}")
+        }));
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_auth::ClusterKey;
 use mergemesh_crdt::{FleetFact, Pools, Record};
+use mergemesh_protocol::is_finalization;
 use mergemesh_store::{BlobStore, KeyHistory, RestoreTarget};
 use mergemesh_types::{BlobFile, Hash, StoredBlob};
 
@@ -156,7 +157,7 @@ pub async fn restore_backup(arguments: RestoreArguments) -> Result<(Manifest, u6
             let (pools, forms) = (apply_records(records.iter()).1, files.keys().copied().collect());
             lost_payloads = list_lost_payloads(&repository, &manifest, &pools, &forms).await?;
         }
-        target.commit_restore(&records, &key_history)?;
+        target.commit_restore(&records, &key_history, records.iter().any(is_finalization))?;
 
         if snapshot.is_damaged {
             print_warning("`manifest` is missing or corrupt, so its copy was restored");

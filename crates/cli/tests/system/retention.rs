@@ -168,6 +168,24 @@ fn a_folded_version_can_be_repaired_without_any_history_after_changes_of_a_weigh
 }
 
 #[test]
+fn a_folded_version_can_be_forked_without_any_history() {
+    let cluster = start_cluster();
+    push_delta(&cluster, 2.0, "--slot run");
+    let folded = cluster.run_json("pull chat --output folded.safetensors");
+    let digest = get_text(&folded["set_digest"]);
+    cluster.run_json("pool fork chat round-2 --fold --wait fleet");
+    push_delta(&cluster, 6.0, "--slot other");
+    let cluster = restart_with_damage(cluster, |payloads| {
+        fs::remove_dir_all(payloads.with_file_name("history")).unwrap()
+    });
+    cluster.run_json(&format!("pool fork chat copy --version {digest} --wait fleet"));
+    cluster.run_json(&format!("pull chat --version {digest} --output again.safetensors"));
+    let read_model = |name| fs::read(cluster.get_path(name)).unwrap();
+    assert_eq!(read_model("again.safetensors"), read_model("folded.safetensors"));
+    assert_eq!(cluster.run_json("pull copy --output copy.safetensors")["set_digest"], digest);
+}
+
+#[test]
 fn a_folded_variant_can_be_repaired_without_any_history() {
     let cluster = start_cluster();
     let push_and_get_id =

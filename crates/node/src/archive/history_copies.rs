@@ -38,13 +38,15 @@ impl Archive {
         .await
     }
 
+    /// Also returns whether an unreadable block may hide further entries.
     pub async fn list_digest_prefixes(
         self: &Arc<Self>,
         account: &Account,
         key: SegmentKey,
-    ) -> Result<Vec<u64>, ApiError> {
+    ) -> Result<(Vec<u64>, bool), ApiError> {
         self.run_reader(account, move |history, logs| {
-            history.open_log(logs, key.pool_id, key.kind)?.list_prefixes(key.first_sequence)
+            let log = history.open_log(logs, key.pool_id, key.kind)?;
+            Ok((log.list_prefixes(key.first_sequence)?, log.is_segment_unread(key.first_sequence)))
         })
         .await
     }
@@ -84,30 +86,30 @@ impl Archive {
         .await
     }
 
-    /// Stores the exported versions durably, and returns `known_prefixes` with theirs. A copy is
-    /// as uncertain as its source, so this node adopts the source's `rebuild_time_ms`.
+    /// Stores the exported versions durably, and returns their count, and `known_prefixes` with theirs.
+    /// A copy is as uncertain as its source, so this node adopts the source's `rebuild_time_ms`.
     pub async fn import_versions(
         self: &Arc<Self>,
         pool_id: Hash,
         bytes: Vec<u8>,
         rebuild_time_ms: Option<u64>,
         mut known_prefixes: HashSet<u64>,
-    ) -> io::Result<HashSet<u64>> {
+    ) -> io::Result<(usize, HashSet<u64>)> {
         let archive = self.clone();
         run_and_wait(move || {
             rebuild_time_ms
                 .map_or(Ok(()), |time_ms| archive.raise_rebuild_time(pool_id, time_ms))?;
-            let paths = archive.history.read_logs(|logs| {
+            let (version_count, paths) = archive.history.read_logs(|logs| {
                 let log = archive.history.open_log(logs, pool_id, LogKind::Copies)?;
                 archive.disk.reserve.allocate_space(
                     Purpose::Payload,
                     bytes.len() as u64,
                     || Ok(()),
                 )?;
-                log.import_versions(&bytes, &mut known_prefixes)?;
-                io::Result::Ok(log.take_unsynced_paths())
+                let version_count = log.import_versions(&bytes, &mut known_prefixes)?;
+                io::Result::Ok((version_count, log.take_unsynced_paths()))
             })?;
-            archive.history.sync_paths(paths).map(|()| known_prefixes)
+            archive.history.sync_paths(paths).map(|()| (version_count, known_prefixes))
         })
         .await
     }

@@ -24,21 +24,27 @@ impl Archive {
         self.history.directory.join(pool_id.to_string()).join("rebuild")
     }
 
-    fn read_rebuild_file(&self, pool_id: Hash) -> Option<u64> {
-        let time = fs::metadata(self.get_rebuild_path(pool_id)).ok()?.modified().ok()?;
-        Some(time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_millis() as u64)
+    fn read_rebuild_file(&self, pool_id: Hash) -> io::Result<Option<u64>> {
+        let time = match fs::metadata(self.get_rebuild_path(pool_id)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?.modified()?,
+        };
+        Ok(time.duration_since(SystemTime::UNIX_EPOCH).ok().map(|it| it.as_millis() as u64))
     }
 
     /// The entries that were published until this time need a confirmation of their model hash.
+    /// If the file is unreadable, the result is the current time.
     pub async fn read_rebuild_time_ms(self: &Arc<Self>, pool_id: Hash) -> Option<u64> {
         let archive = self.clone();
-        run_and_wait(move || archive.read_rebuild_file(pool_id)).await
+        run_and_wait(move || archive.read_rebuild_file(pool_id))
+            .await
+            .unwrap_or(Some(get_unix_ms()))
     }
 
     /// It blocks.
     pub(super) fn raise_rebuild_time(&self, pool_id: Hash, unix_ms: u64) -> io::Result<()> {
         self.history.read_logs(|_| {
-            if self.read_rebuild_file(pool_id) >= Some(unix_ms) {
+            if self.read_rebuild_file(pool_id)? >= Some(unix_ms) {
                 return Ok(());
             }
             fs::create_dir_all(self.history.directory.join(pool_id.to_string()))?;

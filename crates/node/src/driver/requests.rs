@@ -76,6 +76,11 @@ impl Driver {
         WriteGuard(self.lock_state(), token, request_age)
     }
 
+    /// See [`mergemesh_protocol::Core::repeat_copies`].
+    pub fn repeat_copies(&self) {
+        self.lock_state().core.repeat_copies();
+    }
+
     /// Fetches the records that the peers have and this node lacks.
     pub async fn refresh_records(&self) {
         let (sender, receiver) = oneshot::channel();

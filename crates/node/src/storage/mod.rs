@@ -101,6 +101,8 @@ pub(crate) struct Storage {
     received_files: ReceivedFiles,
     /// How often the record log was found to be damaged.
     pub log_damage_count: AtomicU64,
+    /// The unread blocks of the record logs, or `None` if this process has never had one.
+    pub unread_block_count: Mutex<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -169,6 +171,7 @@ impl Storage {
             decode_queue: DecodeQueue::new(thread_count),
             received_files: ReceivedFiles::default(),
             log_damage_count: AtomicU64::new(0),
+            unread_block_count: Mutex::default(),
         })
     }
 

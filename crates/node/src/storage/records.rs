@@ -24,6 +24,7 @@ impl Storage {
         batches: Receiver<Vec<Record>>,
         scrub_interval: Duration,
     ) -> io::Result<()> {
+        *self.unread_block_count.lock() = Some(log.count_unread_blocks()).filter(|it| *it > 0);
         let storage = self.clone();
         let run_log = move || {
             let run_to_end = || {
@@ -74,6 +75,8 @@ impl Storage {
     fn read_unread_records(&self, log: &mut RecordLog) {
         if log.has_unread_records() {
             let result = log.read_unread_records(|records| self.report_append(records, Ok(())));
+            // A peer that gets this number fetches the records, so it follows their events.
+            *self.unread_block_count.lock() = Some(log.count_unread_blocks());
             if report_result("read a kept record log", result) && !log.has_unread_records() {
                 tracing::info!("no block of a record log is unread any more");
                 self.host.send_event(Event::AllRecordsRead);

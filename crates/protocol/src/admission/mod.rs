@@ -10,6 +10,11 @@
 //! A link with an ephemeral node waits until the fleet has an id, which its first finalization gives it.
 //! One that has restarted during an adoption may have stale records and none of their members. Until it has caught
 //! up, it names its fleet to no empty node.
+//!
+//! A node that has read none of its records is not empty. It waits for them, or for a peer that it remembers.
+//!
+//! The first link with a united fleet needs a majority of each fleet, as the union did. Otherwise a stale minority
+//! would catch up with the other fleet.
 
 mod foreign_fleets;
 mod seeds;
@@ -46,6 +51,8 @@ pub(crate) struct PendingLink {
     pub peer: Identity,
     pub dialed_address: Option<Arc<str>>,
     lacks_majority: bool,
+    /// Whether this node has sent [`Message::MajorityMissing`].
+    lacks_own_majority: bool,
     /// Whether the peer has named a fleet.
     has_fleet: bool,
     next_hello: Duration,
@@ -68,18 +75,34 @@ pub(crate) struct Admission {
     has_refused_adoption: bool,
     /// Whether this node sends its hello only to peers that have a fleet.
     pub is_fleet_withheld: bool,
+    /// Whether this node had unread records when its last link opened.
+    pub has_unread_records: bool,
 }
 
 /// Before the finalization, two sides of a partition that each have a first write share only their members.
-fn find_shared_id(peers: &Peers, records: &Records, hello: &FleetHello) -> Option<Hash> {
+fn find_shared_id(
+    peers: &Peers,
+    records: &Records,
+    hello: &FleetHello,
+    ignored_ids: &BTreeSet<Hash>,
+) -> Option<Hash> {
     let identity = records.get_fleet_identity();
     // Only the adoption of a fleet without an id forgets the members that a node has met while empty.
     let has_common_member = !identity.is_identified()
         && hello.down_member_ids.iter().any(|id| peers.get_membership().is_node_known(*id));
-    let has_same_members =
-        !identity.is_empty() && (has_common_member || are_members_known(peers, &hello.member_ids));
+    // A union makes the other fleet's members known.
+    let has_same_members = !identity.is_empty()
+        && !hello.identity.iter_ids().any(|id| ignored_ids.contains(&id))
+        && (has_common_member || are_members_known(peers, &hello.member_ids));
     let mut ids = hello.identity.iter_ids().chain(hello.shared_id);
-    ids.find(|id| has_same_members || records.has_fleet_id(id))
+    ids.find(|id| has_same_members || records.has_fleet_id(id) && !ignored_ids.contains(id))
+}
+
+/// Returns the ids that only a union without a link has given this node. A node that has no other id keeps them.
+fn list_awaited_ids(peers: &Peers, records: &Records) -> BTreeSet<Hash> {
+    let ids = peers.get_membership().list_awaited_fleet_ids(records.get_fleet_facts());
+    let has_own_id = records.get_fleet_identity().iter_ids().any(|id| !ids.contains(&id));
+    if has_own_id { ids } else { BTreeSet::new() }
 }
 
 /// Nodes that met while they were empty may have joined two fleets, so the sender, which has
@@ -167,6 +190,7 @@ impl Admission {
             deferral_end: Duration::ZERO,
             has_refused_adoption: false,
             is_fleet_withheld: false,
+            has_unread_records: false,
         }
     }
 
@@ -177,6 +201,36 @@ impl Admission {
     /// Returns whether this empty node may be about to adopt a fleet, and so must not start a new one.
     pub fn is_adoption_deferred(&self, records: &Records, now: Duration) -> bool {
         now < self.deferral_end && records.get_fleet_identity().is_empty()
+    }
+
+    fn is_fleet_unknown(&self, records: &Records) -> bool {
+        self.has_unread_records && records.get_fleet_identity().is_empty()
+    }
+
+    fn is_hello_withheld(&self, records: &Records) -> bool {
+        self.is_fleet_withheld || self.is_fleet_unknown(records)
+    }
+
+    /// Returns the id that admits the sender of `hello` on `link`.
+    fn find_admitting_id(
+        &self,
+        peers: &Peers,
+        records: &Records,
+        link: LinkId,
+        hello: &FleetHello,
+    ) -> Option<Hash> {
+        let pending = self.pending_links.get(&link);
+        let ignored_ids = match pending.is_some_and(|it| it.lacks_majority || it.lacks_own_majority)
+        {
+            true => list_awaited_ids(peers, records),
+            false => BTreeSet::new(),
+        };
+        find_shared_id(peers, records, hello, &ignored_ids)
+    }
+
+    /// Must follow [`Message::MajorityMissing`] on `link`.
+    pub fn record_missing_own_majority(&mut self, link: LinkId) {
+        self.pending_links.entry(link).and_modify(|pending| pending.lacks_own_majority = true);
     }
 
     pub fn add_link(
@@ -206,6 +260,7 @@ impl Admission {
                 peer,
                 dialed_address,
                 lacks_majority: false,
+                lacks_own_majority: false,
                 has_fleet: false,
                 next_hello,
                 deadline,
@@ -241,7 +296,7 @@ impl Admission {
         if let Some(pending) = self.pending_links.get_mut(&link)
             && !hello.identity.is_empty()
             && !std::mem::replace(&mut pending.has_fleet, true)
-            && self.is_fleet_withheld
+            && self.is_hello_withheld(records)
         {
             self.send_hello(context, peers, records, link, None);
         }
@@ -262,15 +317,19 @@ impl Admission {
     ) {
         let has_peer_fleet = received.is_some_and(|hello| !hello.identity.is_empty())
             || self.pending_links.get(&link).is_some_and(|pending| pending.has_fleet);
-        if self.is_fleet_withheld && !has_peer_fleet {
+        if self.is_hello_withheld(records) && !has_peer_fleet {
             return;
         }
-        let shared_id = received.and_then(|hello| find_shared_id(peers, records, hello));
+        let shared_id =
+            received.and_then(|hello| self.find_admitting_id(peers, records, link, hello));
         // A refusal follows only a reply, so only a reply without a shared id needs every id.
         let may_be_foreign =
             shared_id.is_none() && received.is_some_and(|it| !it.identity.is_empty());
         let id_count = if may_be_foreign { usize::MAX } else { HELLO_ID_COUNT };
-        let identity = records.get_fleet_identity().copy_lowest_ids(id_count);
+        // A united fleet gets its id only as `shared_id`, so this node decides on their first link.
+        let identity = records
+            .get_fleet_identity()
+            .copy_lowest_ids(id_count, &list_awaited_ids(peers, records));
         let (mut member_ids, mut down_member_ids) = (Vec::new(), Vec::new());
         if !identity.is_empty() && !identity.is_identified() {
             member_ids = list_hello_member_ids(peers);
@@ -311,12 +370,16 @@ impl Admission {
         let Some(fleet_id) = hello.identity.get_fleet_id() else {
             let address = dialed_address.as_ref().unwrap_or(&peer.address);
             self.seeds.record_status(address, SeedStatus::Empty);
-            return (is_empty && !awaits_finalization).then_some(Decision::Admit);
+            return (is_empty && !awaits_finalization && !self.has_unread_records)
+                .then_some(Decision::Admit);
         };
         if awaits_finalization {
             return None;
-        } else if find_shared_id(peers, records, hello).is_some() {
+        } else if self.find_admitting_id(peers, records, link, hello).is_some() {
             return Some(Decision::Admit);
+        } else if find_shared_id(peers, records, hello, &BTreeSet::new()).is_some() {
+            // The peer's fleet is united, so this is no cause for an alarm.
+            return hello.is_reply.then_some(Decision::Refuse);
         } else if !is_empty {
             // Only a reply shows that the peer has none of this node's ids either.
             return hello.is_reply.then(|| {
@@ -334,6 +397,9 @@ impl Admission {
                 );
                 Decision::Refuse
             });
+        }
+        if self.has_unread_records && !peers.get_membership().is_node_known(peer.node_id) {
+            return None;
         }
         match self.seeds.check_adoption(peers, peer, &hello.seed_keys) {
             Adoption::Allowed if !is_committing => {

@@ -311,6 +311,41 @@ fn a_united_fleet_is_awaited_until_it_has_linked() {
 }
 
 #[test]
+fn the_first_link_of_a_union_needs_a_majority_of_each_fleet() {
+    // Each fleet has one running node, and remembers these members.
+    for (member_indexes, expected) in
+        [([&[0, 5, 6][..], &[]], false), ([&[], &[1, 5, 6][..]], false), ([&[], &[]], true)]
+    {
+        for (is_mutual, dialer) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+            let mut network = Network::default();
+            for (index, member_indexes) in (0..2).zip(member_indexes) {
+                let (fleet_id, peer) = (Hash([2 - index; 32]), create_identity((1 - index).into()));
+                let (address, region) = (peer.address.to_string(), peer.region.to_string());
+                let member =
+                    FleetFact::MemberUnited { fleet_id, node_id: peer.node_id, address, region };
+                let union = [member, FleetFact::Identified { fleet_id }];
+                let mut records = create_fleet_records(1 + index);
+                if index == 0 || is_mutual {
+                    records.extend(union.map(|fact| Record::new(5, &fact.into_operation())));
+                }
+                let members = create_members(member_indexes).into_iter().map(Into::into).collect();
+                network.restore_node(
+                    &[],
+                    RestoredState { records, members, ..RestoredState::default() },
+                );
+            }
+            assert_eq!(network.dial_node(dialer, 1 - dialer), expected);
+            assert!(
+                network
+                    .cores
+                    .iter()
+                    .all(|it| it.iter_linked_peers().count() == usize::from(expected))
+            );
+        }
+    }
+}
+
+#[test]
 fn a_union_refuses_a_minority_of_a_stopped_fleet_unless_its_start_is_declared() {
     let fleet_id = Hash([2; 32]);
     for (member_indexes, is_declared, expected) in [
@@ -446,4 +481,32 @@ fn a_union_accepts_an_unfinalized_fleet_only_if_it_has_too_few_nodes_to_finalize
             assert_eq!(network.list_record_counts(), [3, 5, 5]);
         }
     }
+}
+
+#[test]
+fn a_node_that_has_read_no_record_links_only_with_a_member_that_it_remembers() {
+    let mut network = Network::default();
+    let members = create_members(&[0, 3]).into_iter().map(Into::into).collect();
+    let restored = RestoredState { has_unread_records: true, members, ..RestoredState::default() };
+    network.restore_node(&[1, 2, 3], restored);
+    for records in [Vec::new(), create_fleet_records(2), create_fleet_records(1)] {
+        network.add_node(&[0], records);
+    }
+    for (peer, expected) in [(1, None), (2, None), (3, Some(Hash([1; 32])))] {
+        network.dial_node(0, peer);
+        assert_eq!(network.cores[0].get_fleet_id(), expected);
+        assert_eq!(network.cores[peer].iter_linked_peers().count(), expected.iter().count());
+    }
+}
+
+#[test]
+fn records_from_a_kept_log_give_a_node_its_fleet() {
+    let mut network = Network::default();
+    network
+        .restore_node(&[1], RestoredState { has_unread_records: true, ..RestoredState::default() });
+    network.add_node(&[0], create_fleet_records(2));
+    network.send_event(0, Event::RecordsStored(create_fleet_records(1)));
+    network.send_event(0, Event::AllRecordsRead);
+    assert!(!network.dial_node(0, 1));
+    assert_eq!(network.cores[0].get_fleet_id(), Some(Hash([1; 32])));
 }

@@ -49,6 +49,27 @@ impl Core {
         members.any(|(_, member, _)| member.node_id == peer.node_id)
     }
 
+    pub(super) fn add_pending_link(
+        &mut self,
+        link: LinkId,
+        peer: Identity,
+        dialed_address: Option<Arc<str>>,
+    ) {
+        let (context, records) = (&mut self.context, &self.records);
+        let united_ids =
+            self.peers.get_membership().list_awaited_node_ids(records.get_fleet_facts());
+        let lacks_majority = !records.get_fleet_identity().is_empty()
+            && self.catch_up.lacks_own_majority(context.now, &self.peers, &united_ids);
+        if lacks_majority {
+            context.emit_effect(Effect::Send { link, message: Message::MajorityMissing });
+        }
+        self.admission.has_unread_records = self.catch_up.has_unread_records;
+        self.admission.add_link(context, &self.peers, records, link, peer, dialed_address);
+        if lacks_majority {
+            self.admission.record_missing_own_majority(link);
+        }
+    }
+
     pub(super) fn handle_hello(&mut self, link: LinkId, hello: &FleetHello) {
         let is_committing = self.coordinator.is_committing();
         self.admission.observe_hello(&mut self.context, &self.peers, &self.records, link, hello);
@@ -75,13 +96,6 @@ impl Core {
             self.collector.undo_catch_up();
             self.records.adopt_fleet(&mut self.context, &hello.identity);
         }
-        if decision.is_none()
-            && hello.identity.get_fleet_id().is_some_and(|id| !self.has_fleet_id(&id))
-            && (self.catch_up.check_majority(self.context.now, &self.peers).is_err()
-                || self.peers.get_identity().is_ephemeral() && !self.catch_up.is_complete())
-        {
-            self.context.emit_effect(Effect::Send { link, message: Message::MajorityMissing });
-        }
         if !hello.is_reply || decision == Some(Decision::Adopt) {
             self.admission.send_hello(
                 &mut self.context,
@@ -99,6 +113,11 @@ impl Core {
             self.context.has_seen_previous_release |= hello.has_seen_previous_release;
             self.admit_link(link, peer, dialed_address);
         }
+    }
+
+    /// Repeats the copies as after a union, since a peer has read records that it could not read during them.
+    pub fn repeat_copies(&mut self) {
+        self.new_pools.add_union(self.context.now);
     }
 
     /// Repeats the copies that follow a catch-up, once the records of a united fleet are stored.

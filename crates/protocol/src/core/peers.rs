@@ -21,14 +21,7 @@ impl Core {
         } else if !self.context.previous_wire_links.contains_link(link) {
             self.refused_peers.remove_peer(&peer.address);
         }
-        self.admission.add_link(
-            &mut self.context,
-            &self.peers,
-            &self.records,
-            link,
-            peer,
-            dialed_address,
-        );
+        self.add_pending_link(link, peer, dialed_address);
     }
 
     pub(super) fn admit_link(

@@ -15,7 +15,7 @@ use crate::{
         create_add_record, create_file, create_identity, create_payload, create_pool_record,
         create_retraction_record, create_slot_records,
     },
-    wire::{Availability, LagReport},
+    wire::{Availability, FleetIdentity, LagReport},
 };
 
 pub(super) struct Fixture {
@@ -32,6 +32,18 @@ impl Fixture {
             assert!(fixture.now.elapsed < Duration::from_secs(10));
             fixture.run_for(Duration::from_millis(50));
         }
+        fixture
+    }
+
+    /// Starts a node with unread records that knows its fleet, and links it with the nodes 1 and 2.
+    fn start_with_unread_records(restored: RestoredState) -> Self {
+        let mut fixture =
+            Self::start_node(RestoredState { has_unread_records: true, ..restored }, &[]);
+        let mut identity = FleetIdentity::default();
+        identity.apply(&Record::from_bytes(b"readable"));
+        fixture.core.records.adopt_fleet(&mut fixture.core.context, &identity);
+        fixture.peers = vec![1, 2];
+        [1, 2].into_iter().for_each(|index| fixture.open_link(index, create_identity(index)));
         fixture
     }
 
@@ -139,8 +151,7 @@ fn a_refresh_is_conclusive_only_with_enough_distinct_nodes_and_their_records() {
 
 #[test]
 fn a_node_with_unread_records_ends_no_cold_start_until_it_has_read_them() {
-    let restored = RestoredState { has_unread_records: true, ..RestoredState::default() };
-    let mut fixture = Fixture::start_node(restored, &[1, 2]);
+    let mut fixture = Fixture::start_with_unread_records(RestoredState::default());
     fixture.run_cold_start(StartReport::default());
     assert_eq!(fixture.core.check_readiness(), Err(NotReady::UnreadRecords));
     fixture.core.handle_event(fixture.now, Event::AllRecordsRead);
@@ -151,14 +162,29 @@ fn a_node_with_unread_records_ends_no_cold_start_until_it_has_read_them() {
 #[test]
 fn a_file_that_no_known_record_names_stays_while_records_are_unread() {
     let durable_files = vec![create_file(1, 1)];
-    let restored =
-        RestoredState { has_unread_records: true, durable_files, ..RestoredState::default() };
-    let mut fixture = Fixture::new(restored, &[1, 2]);
+    let mut fixture = Fixture::start_with_unread_records(RestoredState {
+        durable_files,
+        ..RestoredState::default()
+    });
     fixture.run_for(Duration::from_secs(200));
+    assert!(fixture.core.is_caught_up());
     assert_eq!(fixture.core.count_blobs().0, 1);
     fixture.core.handle_event(fixture.now, Event::AllRecordsRead);
     fixture.run_for(Duration::from_secs(100));
     assert_eq!(fixture.core.count_blobs().0, 0);
+}
+
+#[test]
+fn a_revocation_from_a_kept_log_takes_effect_before_and_after_the_catch_up() {
+    let tokens = RevokedTokens::Token { token_id: "leaked".into() };
+    let record =
+        Record::new(1, &Operation::Revoke(Revocation { tokens, revoked_by: "admin".into() }));
+    for create_fixture in [Fixture::start_node, Fixture::new] {
+        let mut fixture = create_fixture(RestoredState::default(), &[1, 2]);
+        fixture.core.handle_event(fixture.now, Event::RecordsStored(vec![record.clone()]));
+        assert!(fixture.core.get_revocations().is_revoked("leaked", "team", 0));
+        assert_eq!(fixture.core.get_fleet_id(), Some(*record.get_id()));
+    }
 }
 
 #[test]

@@ -110,9 +110,24 @@ impl CatchUp {
         self.cold_start.check_majority(peers.get_membership())
     }
 
+    /// Returns whether this node's fleet, apart from the nodes with `united_ids`, may have writes that no running node has.
+    pub fn lacks_own_majority(
+        &self,
+        now: Duration,
+        peers: &Peers,
+        united_ids: &BTreeSet<Hash>,
+    ) -> bool {
+        let check_majority =
+            || self.cold_start.check_majority_without(peers.get_membership(), united_ids);
+        self.is_ephemeral && !self.is_complete
+            || self.needs_majority(now) && (self.has_unread_records || check_majority().is_err())
+    }
+
     pub fn check_readiness(&self, now: Duration, peers: &Peers) -> Result<(), NotReady> {
         if self.is_complete {
             return Ok(());
+        } else if self.has_unread_records && self.synced_nodes.is_empty() {
+            return Err(NotReady::UnreadRecords);
         } else if self.synced_nodes.len() >= REPLICA_COUNT - 1 {
             self.check_majority(now, peers)?;
         }

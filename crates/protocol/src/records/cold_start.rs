@@ -176,6 +176,16 @@ impl ColdStart {
     /// since a partition marks the other side down. The same must hold for the remembered nodes alone,
     /// since a new node has no write that they lack. A new node therefore leaves the decision to them.
     pub fn check_majority(&self, membership: &Membership) -> Result<(), NotReady> {
+        self.check_majority_without(membership, &BTreeSet::new())
+    }
+
+    /// Like [`Self::check_majority`], as if the nodes with `omitted_ids` were no members.
+    pub fn check_majority_without(
+        &self,
+        membership: &Membership,
+        omitted_ids: &BTreeSet<Hash>,
+    ) -> Result<(), NotReady> {
+        let is_counted = |member: &&Member| !omitted_ids.contains(&member.identity.node_id);
         // A node that was heard may have stopped since.
         let live = membership
             .iter_live_entries()
@@ -184,7 +194,7 @@ impl ColdStart {
         let running = Vec::from_iter(live.filter(|(_, node_id)| self.has_heard_node(*node_id)));
         let running_ids = BTreeSet::from_iter(running.iter().map(|(_, node_id)| node_id));
         let is_running = |member: &Member| running_ids.contains(&member.identity.node_id);
-        check_running_count(membership.iter_persistent_entries(), is_running)?;
+        check_running_count(membership.iter_persistent_entries().filter(is_counted), is_running)?;
         let remembered = membership.get_remembered_members();
         let remembered_ids = BTreeSet::from_iter(remembered.iter().map(|it| it.identity.node_id));
         let new_nodes = running.iter().filter(|(_, node_id)| !remembered_ids.contains(node_id));
@@ -203,7 +213,7 @@ impl ColdStart {
                             && self.remembering_ids.contains(&compute_adoption_marker(member)))
             };
             // An outdated peer may belong to a fleet of any size, until this release runs at its address.
-            let are_all_new = membership.iter_persistent_entries().all(is_new)
+            let are_all_new = membership.iter_persistent_entries().filter(is_counted).all(is_new)
                 && self.outdated_keys.is_subset(&new_keys);
             return are_all_new.then_some(()).ok_or(NotReady::NewInStoppedFleet);
         }
@@ -211,6 +221,7 @@ impl ColdStart {
         let members = remembered
             .iter()
             .map(|it| &**it)
+            .filter(is_counted)
             .filter(|it| !membership.is_removed(it) && !it.identity.is_ephemeral());
         // A member whose address has a new node is gone, and so cannot be a part of a later fleet.
         let is_replaced =

@@ -163,7 +163,6 @@ impl Records {
     /// Applies the last of the records that the disk held at the start.
     pub fn restore_records(&mut self, records: &[Record]) {
         self.replay_records(records);
-        self.received_revocations = self.revocations.clone();
         self.record_own_root();
     }
 
@@ -236,10 +235,22 @@ impl Records {
 
     /// Sends `records` to the disk.
     pub fn store_records(&mut self, context: &mut Context, records: Vec<Record>) {
-        records.iter().for_each(|record| self.received_revocations.apply(record));
-        records.iter().for_each(|record| self.fleet_identity.apply(record));
+        records.iter().for_each(|record| self.observe_record(record));
         self.slow_stores.start_stores(context.now, &self.gossip, &records);
         self.gossip.store_records(context, records);
+    }
+
+    /// Updates the state that does not wait for the disk. It is idempotent.
+    fn observe_record(&mut self, record: &Record) {
+        self.received_revocations.apply(record);
+        self.fleet_identity.apply(record);
+    }
+
+    /// Updates the state outside the pools. A record from the disk has not been received by this process.
+    fn apply_to_fleet(&mut self, record: &Record) {
+        self.observe_record(record);
+        self.revocations.apply(record);
+        self.fleet_facts.apply(record);
     }
 
     /// Applies a record that the disk has stored, and returns what it changes.
@@ -249,8 +260,7 @@ impl Records {
         self.synced_indexes.extend(self.find_index(record.get_id()));
         let Some(record) = &inserted else { return Vec::new() };
         self.record_own_root();
-        self.revocations.apply(record);
-        self.fleet_facts.apply(record);
+        self.apply_to_fleet(record);
         self.pools.apply(record)
     }
 

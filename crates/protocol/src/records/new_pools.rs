@@ -18,7 +18,7 @@ pub(crate) struct NewPools {
     store_times: BTreeMap<Hash, Duration>,
     /// Until when a peer may relay the next page of its own anti-entropy session.
     page_deadline: Duration,
-    /// When the record that shows another fleet's history was stored.
+    /// When the record that shows another fleet's history was stored, or a peer has read further records.
     union_time: Option<Duration>,
 }
 

@@ -26,7 +26,6 @@ impl ReplayedRecords {
         if let Some(RecordSnapshot { stored, pools }) = snapshot {
             for record in pools.get_replayed_indexes().iter().map(|it| archive.read_record(*it)) {
                 records.apply_batch(std::slice::from_ref(&record));
-                records.fleet_identity.apply(&record);
             }
             records.pools.restore_snapshot(pools);
             records.stored = RecordSet::from_snapshot(archive, stored);
@@ -62,16 +61,12 @@ impl Records {
     /// `records` must come from `stored`, or from its archive.
     pub(super) fn apply_batch(&mut self, records: &[Record]) {
         self.pools.apply_batch(records);
-        for record in records {
-            self.revocations.apply(record);
-            self.fleet_facts.apply(record);
-        }
+        records.iter().for_each(|record| self.apply_to_fleet(record));
     }
 
     pub(super) fn replay_records(&mut self, records: &[Record]) {
         let indexed = Vec::from_iter(records.iter().filter_map(|it| self.stored.insert(it)));
         self.apply_batch(&indexed);
-        indexed.iter().for_each(|record| self.fleet_identity.apply(record));
     }
 
     pub fn create_snapshot(&mut self) -> RecordSnapshot {

@@ -41,8 +41,8 @@ impl FleetIdentity {
         self.fleet_ids.contains(id) || self.oldest_keys.iter().any(|(_, own_id)| own_id == id)
     }
 
-    pub(crate) fn copy_lowest_ids(&self, count: usize) -> Self {
-        let fleet_ids = self.fleet_ids.iter().copied().take(count).collect();
+    pub(crate) fn copy_lowest_ids(&self, count: usize, omitted_ids: &BTreeSet<Hash>) -> Self {
+        let fleet_ids = self.fleet_ids.difference(omitted_ids).copied().take(count).collect();
         Self { fleet_ids, oldest_keys: self.oldest_keys.clone() }
     }
 

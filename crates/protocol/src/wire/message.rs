@@ -246,7 +246,7 @@ pub enum Message {
     },
     BindingRequest(Box<BindingRequest>),
 
-    /// Precedes the reply to a hello of another fleet, if the sender's cold start lacks its majority.
+    /// Precedes the first hello on a link, if the sender's cold start lacks its majority.
     MajorityMissing,
 
     Reservation(Box<ReservationMessage>),

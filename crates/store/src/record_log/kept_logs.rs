@@ -71,9 +71,31 @@ impl KeptLog {
 }
 
 impl RecordLog {
+    /// Returns the records of the kept logs of a node that may be running. Fails if a block is unreadable.
+    pub(crate) fn read_live_kept_logs(log_path: &Path) -> io::Result<Vec<Record>> {
+        let mut records = Vec::new();
+        for mut kept in list_kept_logs(log_path)? {
+            kept.read_again(|part| records.extend(part))?;
+            if !kept.is_read() {
+                return Err(io::Error::other(format!(
+                    "{:?} has unreadable blocks, which may have any write; back up another node, or \
+                 delete that file once this node is ready in a fleet that has kept its writes",
+                    kept.path
+                )));
+            }
+        }
+        Ok(records)
+    }
+
     /// Returns whether this disk may have records that the state machine has not got.
     pub fn has_unread_records(&self) -> bool {
         !self.unread_offsets.is_empty() || !self.kept_logs.iter().all(KeptLog::is_read)
+    }
+
+    /// Returns a number that decreases whenever records may have become readable, and is 0 without unread ones.
+    pub fn count_unread_blocks(&self) -> u64 {
+        let count_blocks = |kept: &KeptLog| kept.unread_offsets.as_ref().map_or(1, BTreeSet::len);
+        (self.unread_offsets.len() + self.kept_logs.iter().map(count_blocks).sum::<usize>()) as u64
     }
 
     /// Gives the file a second name, if the archive may lack some of its records. It must precede a rewrite.
@@ -83,13 +105,17 @@ impl RecordLog {
         }
         let inode = self.archive.get_file().metadata()?.ino();
         // An earlier process may have linked the same file.
-        let path = (0..)
-            .map(|index| self.path.with_extension(format!("{EXTENSION_PREFIX}{index}")))
-            .find(|path| fs::metadata(path).map_or(true, |it| it.ino() == inode))
-            .expect("the range has no end");
-        if !path.try_exists()? {
-            ignore_missing_file(fs::hard_link(&self.path, &path))?;
-        }
+        let mut paths =
+            (0..).map(|index| self.path.with_extension(format!("{EXTENSION_PREFIX}{index}")));
+        let path = loop {
+            let path = paths.next().expect("the range has no end");
+            if !path.try_exists()? {
+                ignore_missing_file(fs::hard_link(&self.path, &path))?;
+                break path;
+            } else if fs::metadata(&path)?.ino() == inode {
+                break path;
+            }
+        };
         sync_directory(get_directory(&self.path))?;
         tracing::error!(
             ?path,
@@ -132,5 +158,26 @@ impl RecordLog {
         }
         self.kept_logs.retain(|kept| !kept.is_read());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BackupSource, read_errors::injection::ReadFault, record_log::write_log};
+
+    #[test]
+    fn a_backup_includes_the_records_of_a_kept_log_or_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        let [kept_path, path] =
+            ["records.unread-0", "records.log"].map(|it| directory.path().join(it));
+        let records = [Record::from_bytes(b"kept"), Record::from_bytes(b"later")];
+        write_log(&kept_path, &records[..1]).unwrap();
+        write_log(&path, &records[1..]).unwrap();
+        let source = BackupSource(directory.path().into());
+        let fault = ReadFault::inject(&kept_path, 0..1);
+        assert!(source.read_records().unwrap_err().to_string().contains("records.unread-0"));
+        drop(fault);
+        assert!(source.read_records().unwrap().starts_with(&records));
     }
 }

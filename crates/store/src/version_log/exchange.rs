@@ -14,9 +14,15 @@ impl VersionLog {
         self.segments.keys().copied().collect()
     }
 
+    /// Returns whether every read of `segment` has stopped at an unreadable block, so that
+    /// [`Self::list_prefixes`] may omit entries.
+    pub fn is_segment_unread(&self, segment: u64) -> bool {
+        self.segments.get(&segment).is_some_and(Option::is_none)
+    }
+
     /// Returns the prefix of each set digest in `segment`, in the order of its entries.
     pub fn list_prefixes(&mut self, segment: u64) -> io::Result<Vec<u64>> {
-        if self.segments.get(&segment).is_some_and(Option::is_none) {
+        if self.is_segment_unread(segment) {
             let frames = self.read_segment(segment)?.0;
             return Ok(frames
                 .iter()
@@ -28,7 +34,7 @@ impl VersionLog {
 
     /// Returns when the latest version in `segment` was published.
     pub fn read_latest_time_ms(&mut self, segment: u64) -> io::Result<u64> {
-        if self.segments.get(&segment).is_some_and(Option::is_none) {
+        if self.is_segment_unread(segment) {
             let frames = self.read_segment(segment)?.0;
             return Ok(frames.iter().map(|it| it.entry.publication.unix_ms).max().unwrap_or(0));
         }
@@ -56,7 +62,7 @@ impl VersionLog {
     }
 
     /// Encodes the entries of `segment` whose index is selected, each as its difference from the
-    /// previous selected one.
+    /// previous selected one. It omits those from the first damaged or unreadable block on.
     pub fn export_versions(
         &mut self,
         segment: u64,
@@ -88,15 +94,18 @@ impl VersionLog {
     /// Appends the versions in a result of [`Self::export_versions`], under this log's sequence
     /// numbers. It skips those whose prefix is in `known_prefixes`, and adds the others' to it.
     /// Imports arrive in any order, so a full log deletes segments by their publication times.
+    /// Returns how many versions `bytes` has.
     pub fn import_versions(
         &mut self,
         mut bytes: &[u8],
         known_prefixes: &mut HashSet<u64>,
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
         let (mut set, mut slots) = (ContributionSet::default(), VersionSlots::default());
+        let mut version_count = 0;
         let min_time_ms = self.read_min_import_time_ms()?;
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         while let Some(Frame { entry, removed, added, slots: changes }) = decode_frame(&mut bytes) {
+            version_count += 1;
             changes.apply_to_slots(&mut slots);
             set.apply_changes(removed, added);
             // A time from a clock that is ahead would keep its segment forever.
@@ -117,6 +126,6 @@ impl VersionLog {
                 self.remove_segment(oldest)?;
             }
         }
-        Ok(())
+        Ok(version_count)
     }
 }

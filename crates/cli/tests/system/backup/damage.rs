@@ -192,3 +192,28 @@ fn an_unreadable_object_is_replaced_if_the_node_has_its_payload_and_otherwise_ke
     assert_command_fails(&mut build_faulty_command(&cluster, &path, "--verify-all"), "cannot read");
     assert_eq!(backup.restore_payloads(), expected);
 }
+
+#[test]
+fn a_backup_names_a_retained_payload_that_it_cannot_read() {
+    let mut cluster = TestCluster::start_with_pool();
+    let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
+    cluster.run_json("pool create deleted --base base.safetensors --strategy average");
+    let retained = push_random_delta(&cluster, "deleted", "");
+    cluster.run_json("pool delete deleted");
+    cluster.process.stop(Signal::TERM);
+    flip_bit(&retained.path);
+    let (_, warnings) = backup.run_with_warnings(root, &format!("{CREATE} --retry-timeout 0s"));
+    let expected = format!("omits the retained payload {}", retained.blob.get_payload().hash);
+    assert!(warnings.contains(&expected), "{warnings}");
+}
+
+#[test]
+fn the_previous_release_refuses_a_restored_directory_of_a_finalized_fleet() {
+    let cluster = TestCluster::start_with_pool();
+    let (backup, root) = (Backup::for_directory(cluster.directory.path()), &cluster.get_path(""));
+    backup.create_from(&cluster);
+    backup.run_json(root, "restore --data-dir restored");
+    let read_format = |name: &str| fs::read_to_string(root.join(name).join("format")).unwrap();
+    assert!(read_format("restored").ends_with("format 6\n"));
+    assert_eq!(read_format("restored"), read_format("data/node-0"));
+}

@@ -1,7 +1,8 @@
 //! Keeps earlier versions known while nodes are replaced.
 //!
 //! A starting node copies the manifests that it lacks from some peers, and is not ready before that.
-//! It repeats that after the adoption of a fleet, and after a union.
+//! It repeats that after the adoption of a fleet, and after a union. A peer whose copy has failed, or that cannot read
+//! all its files, is asked again while this node serves.
 //! Nodes coalesce writes differently, so one may be the only node that published a version. A stopping
 //! node therefore lets a peer copy its manifests.
 
@@ -16,7 +17,7 @@ use mergemesh_protocol::{Core, MAX_QUERY_TIMEOUT, QueryScope, REPLICA_COUNT};
 use mergemesh_quota::Account;
 use mergemesh_types::Hash;
 use rand::seq::SliceRandom;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 
 use super::{Question, decode_rows, encode_value};
 use crate::{Node, archive::SegmentKey, driver::StateCondition};
@@ -33,6 +34,9 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 /// A linked peer that does not answer delays the readiness for this long, once another has answered.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(15);
+/// The first and the longest delay before an incomplete copy is repeated. A bad block can take seconds to fail.
+const MIN_REPETITION_DELAY: Duration = Duration::from_secs(1);
+const MAX_REPETITION_DELAY: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(crate) struct HistoryCopyState {
@@ -55,7 +59,7 @@ pub(super) enum HistoryQuestion {
     /// Answered with a part of the export of the entries whose bit is set.
     ExportSegment { key: SegmentKey, selection: Vec<u8>, offset: usize },
     /// Asks the receiver to copy from this peer. It answers whether it has everything now, and does
-    /// not answer if it is stopping too.
+    /// not answer if it is stopping too, or if a read error has shortened the copy.
     CopyFrom { node_id: Hash },
     /// Answered with whether the receiver has completed its own copy.
     IsCopyComplete,
@@ -65,6 +69,50 @@ pub(super) enum HistoryQuestion {
 struct SegmentPage {
     segments: Vec<ListedSegment>,
     has_more: bool,
+    /// The pages of wire version 6 end before it.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    unread: UnreadParts,
+}
+
+fn deserialize_or_default<'de, D: Deserializer<'de>>(input: D) -> Result<UnreadParts, D::Error> {
+    Ok(UnreadParts::deserialize(input).unwrap_or_default())
+}
+
+/// What read errors have kept out of a listing or a copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct UnreadParts {
+    has_versions: bool,
+    /// The unread blocks of the holder's record logs, or `None` if its process has never had one.
+    record_block_count: Option<u64>,
+}
+
+impl UnreadParts {
+    fn is_empty(&self) -> bool {
+        !self.has_versions && self.record_block_count.unwrap_or(0) == 0
+    }
+}
+
+/// What the copies have found out about the peers, by node id.
+#[derive(Default)]
+struct Sources {
+    /// Those whose last copy has failed or was incomplete.
+    pending_ids: HashSet<Hash>,
+    /// The last [`UnreadParts::record_block_count`] of each.
+    record_block_counts: HashMap<Hash, Option<u64>>,
+}
+
+impl Sources {
+    /// `unread` is `None` after a failure. Returns whether the peer may have read records since this node's copies.
+    fn record_copy(&mut self, node_id: Hash, unread: Option<UnreadParts>) -> bool {
+        if unread.is_some_and(|it| it.is_empty()) {
+            self.pending_ids.remove(&node_id);
+        } else {
+            self.pending_ids.insert(node_id);
+        }
+        unread.is_some_and(|UnreadParts { record_block_count: count, .. }| {
+            self.record_block_counts.insert(node_id, count).flatten() != count
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -179,7 +227,10 @@ impl Node {
                 }
                 // A copy that is cut short keeps its progress, and the peer asks again.
                 let copy = tokio::time::timeout(MAX_QUERY_TIMEOUT / 2, node.copy_history(node_id));
-                encode_value(&copy.await.map_or(Ok(false), |result| result.map(|_| true)).ok()?)
+                match copy.await {
+                    Ok(result) => result.ok()?.1.is_empty().then(|| encode_value(&true))?,
+                    Err(_) => encode_value(&false),
+                }
             }
             HistoryQuestion::IsCopyComplete => {
                 let core = &node.read_state().core;
@@ -191,6 +242,7 @@ impl Node {
     async fn read_segment_page(&self, after: Option<SegmentKey>) -> Result<SegmentPage> {
         let (archive, account) = (&self.0.components.archive, self.get_account());
         let (mut page, mut prefix_count) = (SegmentPage::default(), 0);
+        page.unread.record_block_count = *self.0.components.storage.unread_block_count.lock();
         let pool_ids = self.list_history_pool_ids().into_iter();
         for pool_id in pool_ids.filter(|id| after.is_none_or(|key| *id >= key.pool_id)) {
             let rebuild_time_ms = archive.read_rebuild_time_ms(pool_id).await;
@@ -198,7 +250,8 @@ impl Node {
                 if prefix_count >= MAX_LISTED_PREFIX_COUNT {
                     return Ok(SegmentPage { has_more: true, ..page });
                 } else if Some(key) > after {
-                    let prefixes = archive.list_digest_prefixes(account, key).await?;
+                    let (prefixes, is_unread) = archive.list_digest_prefixes(account, key).await?;
+                    page.unread.has_versions |= is_unread;
                     prefix_count += prefixes.len();
                     let latest_time_ms = archive.read_latest_time_ms(account, key).await?;
                     page.segments.push(ListedSegment {
@@ -213,14 +266,16 @@ impl Node {
         Ok(page)
     }
 
-    /// Stores the manifests that only the peer has, and returns whether it has any history.
-    async fn copy_history(&self, node_id: Hash) -> Result<bool> {
+    /// Stores the manifests that only the peer has, and returns whether it has any history, and what it
+    /// could not read.
+    async fn copy_history(&self, node_id: Hash) -> Result<(bool, UnreadParts)> {
         let _guard = self.0.history_copy.lock.lock().await;
         let (pool_ids, mut after) = (self.list_history_pool_ids(), None);
-        let mut pending = Vec::new();
+        let (mut pending, mut has_unread_versions) = (Vec::new(), false);
         loop {
             let page = self.ask_peer(node_id, HistoryQuestion::ListSegments { after }).await?;
-            let SegmentPage { segments, has_more } = page.ok_or(SilentPeer)?;
+            let SegmentPage { segments, has_more, unread } = page.ok_or(SilentPeer)?;
+            has_unread_versions |= unread.has_versions;
             after = segments.last().map(|segment| segment.key).or(after);
             pending.extend(segments);
             // The next page may have further segments of the last pool.
@@ -230,21 +285,25 @@ impl Node {
             );
             for segments in segments.chunk_by(|left, right| left.key.pool_id == right.key.pool_id) {
                 if pool_ids.binary_search(&segments[0].key.pool_id).is_ok() {
-                    self.copy_segments(node_id, segments).await?;
+                    has_unread_versions |= !self.copy_segments(node_id, segments).await?;
                 }
             }
             if !has_more {
-                return Ok(after.is_some());
+                return Ok((
+                    after.is_some(),
+                    UnreadParts { has_versions: has_unread_versions, ..unread },
+                ));
             }
         }
     }
 
-    /// `segments` belong to one pool.
-    async fn copy_segments(&self, node_id: Hash, segments: &[ListedSegment]) -> Result<()> {
+    /// `segments` belong to one pool. Returns whether the peer has exported each requested version.
+    async fn copy_segments(&self, node_id: Hash, segments: &[ListedSegment]) -> Result<bool> {
+        let mut is_complete = true;
         let (archive, account) = (&self.0.components.archive, self.get_account());
         let (pool_id, mut known_prefixes) = (segments[0].key.pool_id, HashSet::new());
         for key in archive.list_segments(account, pool_id).await? {
-            known_prefixes.extend(archive.list_digest_prefixes(account, key).await?);
+            known_prefixes.extend(archive.list_digest_prefixes(account, key).await?.0);
         }
         // A digest is copied once, and its latest entry has the slots that a rollback restores.
         let logs = segments.chunk_by(|left, right| left.key.kind == right.key.kind);
@@ -258,14 +317,17 @@ impl Node {
             for (prefix, index) in last_indexes {
                 selection[index / 8] |= u8::from(!known_prefixes.contains(prefix)) << (index % 8);
             }
-            if selection.iter().any(|byte| *byte != 0) {
+            let selected_count: usize = selection.iter().map(|it| it.count_ones() as usize).sum();
+            if selected_count > 0 {
                 let bytes = self.download_export(node_id, *key, selection).await?;
-                known_prefixes = archive
+                let exported_count;
+                (exported_count, known_prefixes) = archive
                     .import_versions(pool_id, bytes, *rebuild_time_ms, known_prefixes)
                     .await?;
+                is_complete &= exported_count == selected_count;
             }
         }
-        Ok(())
+        Ok(is_complete)
     }
 
     async fn download_export(
@@ -287,20 +349,34 @@ impl Node {
     }
 
     /// Copies the peer's history, and returns whether it counts as a source.
-    async fn copy_from_source(&self, node_id: Hash) -> Result<bool> {
-        // A node with wire version 6 gives no answer.
-        let is_complete = self.ask_peer(node_id, HistoryQuestion::IsCopyComplete).await?;
-        Ok(self.copy_history(node_id).await? && is_complete.unwrap_or(true))
+    async fn copy_from_source(&self, node_id: Hash, sources: &mut Sources) -> Result<bool> {
+        let copy_history = async {
+            // A node with wire version 6 gives no answer.
+            let is_complete = self.ask_peer(node_id, HistoryQuestion::IsCopyComplete).await?;
+            let (has_history, unread) = self.copy_history(node_id).await?;
+            anyhow::Ok((has_history && unread.is_empty() && is_complete.unwrap_or(true), unread))
+        };
+        let result = copy_history.await;
+        match &result {
+            Err(error) => tracing::warn!(%error, %node_id, "cannot copy a peer's version history"),
+            Ok((_, unread)) if !unread.is_empty() => {
+                tracing::warn!(%node_id, ?unread, "a peer cannot read a part of its history; the copy will be repeated")
+            }
+            Ok(_) => {}
+        }
+        if sources.record_copy(node_id, result.as_ref().ok().map(|(_, unread)| *unread)) {
+            self.0.driver.refresh_records().await;
+            self.0.driver.repeat_copies();
+        }
+        result.map(|(is_source, _)| is_source)
     }
 
-    async fn copy_from_peers(&self, copy: &mut InitialCopy) {
+    async fn copy_from_peers(&self, copy: &mut InitialCopy, sources: &mut Sources) {
         for node_id in self.list_peer_ids() {
             if copy.has_enough_sources() || copy.answered_ids.contains(&node_id) {
                 continue;
             }
-            let result = self.copy_from_source(node_id).await.inspect_err(|error| {
-                tracing::warn!(%error, %node_id, "cannot copy a peer's version history");
-            });
+            let result = self.copy_from_source(node_id, sources).await;
             // An error of this node, such as a full disk, must not keep it from serving.
             if result.as_ref().is_err_and(|error| error.is::<SilentPeer>()) {
                 copy.has_silent_peer = true;
@@ -311,24 +387,54 @@ impl Node {
         }
     }
 
-    async fn complete_copy(&self, mut copy: InitialCopy) {
+    async fn complete_copy(&self, mut copy: InitialCopy, sources: &mut Sources) {
+        if self.list_history_pool_ids().is_empty() {
+            // A peer's unread records may have pools.
+            return sources.pending_ids.extend(self.list_peer_ids());
+        }
         let start_time = Instant::now();
-        while !self.list_history_pool_ids().is_empty()
-            && !copy.is_complete(&self.list_peer_ids(), start_time.elapsed())
-        {
+        while !copy.is_complete(&self.list_peer_ids(), start_time.elapsed()) {
             if copy.has_silent_peer {
                 tokio::time::sleep(ROUND_DELAY).await;
             }
-            self.copy_from_peers(&mut copy).await;
+            self.copy_from_peers(&mut copy, sources).await;
+        }
+    }
+
+    /// Repeats the pending copies from linked peers. Returns false at the shutdown, and true once
+    /// [`Core::count_catch_ups`] exceeds `catch_up_count`.
+    async fn repeat_copies_until_catch_up(
+        &self,
+        catch_up_count: u64,
+        sources: &mut Sources,
+    ) -> bool {
+        let mut delay = MIN_REPETITION_DELAY;
+        loop {
+            tokio::select! {
+                is_running = self.0.driver.wait_until(StateCondition::CaughtUpAfter(catch_up_count)) => return is_running,
+                () = tokio::time::sleep(delay), if !sources.pending_ids.is_empty() => {}
+            }
+            delay = MAX_REPETITION_DELAY.min(delay * 5 / 4);
+            for node_id in self.list_peer_ids() {
+                if sources.pending_ids.contains(&node_id) {
+                    // After a failure the peer stays pending.
+                    let _ = self.copy_from_source(node_id, sources).await;
+                }
+            }
         }
     }
 
     pub(crate) async fn copy_history_after_catch_ups(self) {
         let (node, mut catch_up_count) = (self.clone_for_history(), 0);
-        while node.0.driver.wait_until(StateCondition::CaughtUpAfter(catch_up_count)).await {
+        let mut sources = Sources::default();
+        while node.repeat_copies_until_catch_up(catch_up_count, &mut sources).await {
             catch_up_count = node.read_state().core.count_catch_ups();
             let asks_every_peer = catch_up_count > 1;
-            node.complete_copy(InitialCopy { asks_every_peer, ..InitialCopy::default() }).await;
+            node.complete_copy(
+                InitialCopy { asks_every_peer, ..InitialCopy::default() },
+                &mut sources,
+            )
+            .await;
             node.0.history_copy.catch_up_count.store(catch_up_count, Ordering::Relaxed);
         }
     }
@@ -373,5 +479,36 @@ mod tests {
         assert!(!copy.is_complete(&peer_ids, Duration::ZERO));
         assert!(copy.is_complete(&peer_ids, SILENT_PEER_TIMEOUT));
         assert!(copy.is_complete(&peer_ids[..1], Duration::ZERO));
+    }
+
+    #[test]
+    fn a_peer_stays_pending_until_a_copy_is_complete() {
+        let (node_id, mut sources) = (Hash([1; 32]), Sources::default());
+        let create_parts = |has_versions, record_block_count| {
+            Some(UnreadParts { has_versions, record_block_count })
+        };
+        for (unread, expected) in [
+            (None, (false, true)),
+            (create_parts(true, None), (false, true)),
+            (create_parts(false, Some(2)), (true, true)),
+            (None, (false, true)),
+            (create_parts(false, Some(2)), (false, true)),
+            (create_parts(false, Some(1)), (true, true)),
+            (create_parts(false, None), (true, false)),
+            (create_parts(false, None), (false, false)),
+        ] {
+            let has_read_records = sources.record_copy(node_id, unread);
+            assert_eq!((has_read_records, sources.pending_ids.contains(&node_id)), expected);
+        }
+    }
+
+    #[test]
+    fn both_releases_decode_the_pages_of_the_other() {
+        let unread = UnreadParts { has_versions: true, record_block_count: Some(3) };
+        let bytes = encode_value(&SegmentPage { has_more: true, unread, ..SegmentPage::default() });
+        assert_eq!(postcard::from_bytes::<SegmentPage>(&bytes).unwrap().unread, unread);
+        let previous: (Vec<ListedSegment>, bool) = postcard::from_bytes(&bytes).unwrap();
+        let page: SegmentPage = postcard::from_bytes(&encode_value(&previous)).unwrap();
+        assert!(page.has_more && page.unread.is_empty());
     }
 }

@@ -13,6 +13,8 @@ use crate::{Node, VersionDescription, threads::run_and_wait};
 
 /// How many records are read under the lock at a time.
 const RECORD_BATCH_SIZE: usize = 256;
+/// How many contributions, in all sets together, a search through the combinations of weights hashes.
+const MAX_SEARCHED_ENTRY_COUNT: usize = 1 << 22;
 
 /// Returns each contribution with its weight, if its record has one. Returns `None` if no fold has the version.
 fn list_folded_contributions(
@@ -65,16 +67,40 @@ fn list_candidate_sets(
 /// Iterates over the weights that the contributions of `added` have had, after each record of `selections` that changes one.
 fn iter_weighted_sets(
     added: &ContributionSet,
-    selections: Vec<Vec<SlotWrite>>,
-) -> impl Iterator<Item = ContributionSet> + use<> {
+    selections: &[Vec<SlotWrite>],
+) -> impl Iterator<Item = ContributionSet> {
     let mut entries = BTreeMap::from_iter(added.iter().map(|it| (it.contribution_id, *it)));
-    selections.into_iter().filter_map(move |writes| {
+    selections.iter().filter_map(move |writes| {
         let mut has_changed = false;
         for write in writes {
             let entry = entries.get_mut(&write.contribution_id)?;
             has_changed |= std::mem::replace(&mut entry.weight, write.weight) != write.weight;
         }
         has_changed.then(|| entries.values().copied().collect())
+    })
+}
+
+/// Iterates over the combinations of `weights`, by contribution id, with the weights of `added`. A variant may have
+/// any of them. It ends at [`MAX_SEARCHED_ENTRY_COUNT`].
+fn iter_weight_combinations(
+    added: &ContributionSet,
+    weights: impl Iterator<Item = (Hash, Weight)>,
+) -> impl Iterator<Item = ContributionSet> {
+    let mut choices =
+        BTreeMap::from_iter(added.iter().map(|it| (it.contribution_id, (*it, vec![it.weight]))));
+    for (id, weight) in weights {
+        if let Some((_, known)) = choices.get_mut(&id).filter(|(_, known)| !known.contains(&weight))
+        {
+            known.push(weight);
+        }
+    }
+    (0..MAX_SEARCHED_ENTRY_COUNT / added.len().max(1)).map_while(move |mut number| {
+        let set = ContributionSet::from_iter(choices.values().map(|(entry, known)| {
+            let weight = known[number % known.len()];
+            number /= known.len();
+            Contribution { weight, ..*entry }
+        }));
+        (number == 0).then_some(set)
     })
 }
 
@@ -121,6 +147,43 @@ impl Node {
             return Some(description);
         }
         let selections = self.list_selections(pool_id, &added).await;
-        run_and_wait(move || iter_weighted_sets(&added, selections).find_map(verify_set)).await
+        run_and_wait(move || {
+            let weights = selections.iter().flatten().map(|it| (it.contribution_id, it.weight));
+            let combinations = iter_weight_combinations(&added, weights);
+            iter_weighted_sets(&added, &selections).chain(combinations).find_map(verify_set)
+        })
+        .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of `contribution_count` contributions has had the weights 1 and 2.
+    fn check_search(contribution_count: u8) {
+        let [one, two] = [1.0, 2.0].map(|it: f32| Weight::try_from(it).unwrap());
+        let ids = (0..contribution_count).map(|index| Hash([index; 32]));
+        let added = ContributionSet::from_iter(ids.clone().map(|id| Contribution {
+            contribution_id: id,
+            payload_hash: id,
+            weight: one,
+        }));
+        let count = iter_weight_combinations(&added, ids.map(|id| (id, two)))
+            .map(|set| Vec::from_iter(set.iter().map(|it| it.weight == two)))
+            .collect::<BTreeSet<_>>()
+            .len();
+        assert_eq!(count, 1 << contribution_count, "the search omits combinations");
+    }
+
+    #[test]
+    fn the_search_has_each_combination_of_weights() {
+        check_search(10);
+    }
+
+    #[test]
+    #[should_panic(expected = "the search omits combinations")]
+    fn the_search_has_each_combination_of_many_changed_weights() {
+        check_search(18);
     }
 }

@@ -70,7 +70,7 @@ impl Node {
                     result => result?,
                 }
             }
-            origin => self.describe_target(origin).await?,
+            origin => self.describe_target(address, origin).await?,
         };
         let variant = self.derive_variant(address, origin, parameters).await?;
         let VersionDescription { pool_id, set_digest, has_other_recipe, .. } = variant;
@@ -116,21 +116,38 @@ impl Node {
         Ok(Target::Latest(ResolvedVersion::for_published(pool_id, &version)))
     }
 
-    /// Returns a version's manifest, also if its model is gone. It merges only a new variant.
+    /// Returns a version's manifest, also if its model is gone. It merges only a new variant, or a
+    /// folded version that no history has.
     pub async fn describe_version(
         &self,
         address: &PoolAddress,
         parameters: &VersionParameters,
     ) -> Result<VersionDescription, ApiError> {
-        self.describe_target(self.find_target(address, parameters).await?).await
+        self.describe_target(address, self.find_target(address, parameters).await?).await
     }
 
-    async fn describe_target(&self, target: Target) -> Result<VersionDescription, ApiError> {
+    /// It derives a folded version again if no history has it.
+    async fn describe_target(
+        &self,
+        address: &PoolAddress,
+        target: Target,
+    ) -> Result<VersionDescription, ApiError> {
         match target {
             Target::Latest(version) => Ok(version.description),
             Target::OtherRecipe(description) => Ok(description),
             Target::Digest { pool_id, set_digest } => {
-                self.describe_digest(pool_id, set_digest).await
+                match self.describe_digest(pool_id, set_digest).await {
+                    Err(error) if error.code == ErrorCode::VersionNotFound => {
+                        let folded = self.rebuild_folded_version(pool_id, set_digest).await;
+                        self.derive_variant(
+                            address,
+                            folded.ok_or(error)?,
+                            &VersionParameters::default(),
+                        )
+                        .await
+                    }
+                    result => result,
+                }
             }
         }
     }
@@ -156,7 +173,8 @@ impl Node {
                 }
             };
             let resolve = async || {
-                self.resolve_digest(self.describe_digest(pool_id, set_digest).await?, access).await
+                let target = Target::Digest { pool_id, set_digest };
+                self.resolve_digest(self.describe_target(address, target).await?, access).await
             };
             let error = match resolve().await {
                 Err(error) => error,

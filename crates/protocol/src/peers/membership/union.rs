@@ -1,7 +1,7 @@
 //! The members that a union adds. Waits cover them before the two fleets have linked, and so fail
 //! until they have. An answer then counts only once its node awaits the same members as the waiter.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use mergemesh_crdt::{FleetFact, FleetFacts};
 use mergemesh_types::Hash;
@@ -39,5 +39,19 @@ impl Membership {
         let entries = members.filter_map(|(_, it)| self.directory.get_entry(EntryKey::new(&it)));
         let remaining = entries.filter(|entry| !self.is_removed(&entry.member));
         remaining.map(|entry| entry.member.incarnation).max() == Some(UNHEARD_INCARNATION)
+    }
+
+    /// Returns the ids for which [`Self::awaits_united_fleet`] holds.
+    pub fn list_awaited_fleet_ids(&self, facts: &FleetFacts) -> BTreeSet<Hash> {
+        let mut fleet_ids = BTreeSet::from_iter(iter_united_members(facts).map(|(id, _)| id));
+        fleet_ids.retain(|id| self.awaits_united_fleet(facts, *id));
+        fleet_ids
+    }
+
+    /// Returns the node ids that the unions with those fleets have added.
+    pub fn list_awaited_node_ids(&self, facts: &FleetFacts) -> BTreeSet<Hash> {
+        let fleet_ids = self.list_awaited_fleet_ids(facts);
+        let members = iter_united_members(facts).filter(|(id, _)| fleet_ids.contains(id));
+        members.map(|(_, identity)| identity.node_id).collect()
     }
 }
