@@ -20,6 +20,7 @@ from mergemesh.trainer import PushCallback, _link_or_copy
 from product import REPOSITORY_ROOT, wait_until
 from small_models import perturb_parameters
 from test_training import (
+    StepCallback,
     assert_pool_has,
     create_adapter,
     create_trainer,
@@ -181,6 +182,25 @@ def test_the_cache_keeps_an_old_parent_that_is_in_use(client, pool):
     os.utime(paths[0], (1000, 1000))
     fetch_parent(digests[1])
     assert not paths[0].exists()
+
+
+def test_a_run_keeps_a_gone_parent_that_the_cache_has_evicted(client, pool):
+    digest = push_other_delta(client, pool, value=0.375)
+    model, contribution_id = load_model("start"), get_last_entry(client, pool).contribution_id
+    # The job has no local copy, like one that has loaded the version into another cache.
+    shutil.rmtree("start")
+    cached_path = PushTarget(client, pool).fetch_start(digest).path
+
+    def remove_parent():
+        client.retract(pool, contribution_id, wait="fleet")
+        cached_path.unlink()
+
+    callback = PushCallback(pool, "run", client=client, parent=digest)
+    create_trainer(model, callback, StepCallback(1, remove_parent)).train()
+    assert not callback.failures
+    assert get_last_entry(client, pool).parent == digest
+    model.lm_head.weight.data -= 0.375
+    assert_pool_has(client, pool, callback.results[4], model)
 
 
 @pytest.mark.parametrize("is_confirmed", [False, True])

@@ -225,8 +225,11 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         return PushTarget(self._client, self._pool, self._parent, self._options["base"])
 
     def _retain_parent(self, start: StartModel, output_directory: Path) -> str:
-        """Return the `parent` of each push. Link the files that a later `pull` may replace."""
-        if start.is_base or start.is_cached or start.path is None:
+        """Return the `parent` of each push. Link the files, which may be replaced or evicted."""
+        if start.is_base or start.path is None:
+            return start.set_digest
+        # The cache never evicts an ancestor's base, whose header has no digest.
+        if start.is_cached and read_set_digest(start.path) != start.set_digest:
             return start.set_digest
         directory = self._open_run_directory(output_directory).create_subdirectory()
         for index, path in enumerate(list_weight_files(start.path)):
