@@ -174,6 +174,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [1,000 nodes on one machine](node-footprint.md)
 - [The order of the manual](manual.md)
 - [Contradictions of the manual of 3e43869e](contradictions-of-the-manual.md)
+- [The gaps that release 3e43869e admitted](admitted-gaps.md)
 
 ## Tests and benchmarks
 
