@@ -118,9 +118,7 @@ fn each_side_of_a_partition_still_accepts_a_conditional_write() {
     assert_eq!(world.send_simultaneously(&[0, 59], annotate), 2);
 }
 
-/// An open bug: a push to a slot by its name takes no reservation.
 #[test]
-#[should_panic(expected = "several pushes with one head")]
 fn one_of_several_simultaneous_pushes_with_one_head_succeeds() {
     let (mut world, pool_id) = start_fleet(0);
     let slot = mergemesh_crdt::SlotKey {
@@ -136,15 +134,11 @@ fn one_of_several_simultaneous_pushes_with_one_head_succeeds() {
         }
         request
     };
-    assert!(
-        world.send_simultaneously(&ENTRY_NODES, push) <= 1,
-        "several pushes with one head succeed"
-    );
+    assert_eq!(world.send_simultaneously(&ENTRY_NODES, push), 1);
 }
 
-/// An open bug: an unpin takes no reservation. In either serial order the second request fails.
+/// In either serial order the second request fails.
 #[test]
-#[should_panic(expected = "the unpin and the repeated pin both succeed")]
 fn one_of_a_simultaneous_unpin_and_repeated_pin_succeeds() {
     let ((mut world, pool_id), set_digest) = (start_fleet(0), Hash([1; 32]));
     // The pin waits for its arbiter, so the unpin must start later to commit at the same time.

@@ -80,16 +80,21 @@ impl Core {
 
     pub(super) fn handle_reservation_message(&mut self, link: LinkId, message: ReservationMessage) {
         match message {
-            ReservationMessage::Request { write_id, key, poll_ms, guard } => {
-                let (view, request) = (write_view!(self), (key, poll_ms, guard));
+            ReservationMessage::Request { write_id, keys, poll_ms, guard } => {
+                let (view, request) = (write_view!(self), (keys, poll_ms, guard));
                 self.arbiter.handle_request(&mut self.context, view, (link, write_id), request);
             }
-            ReservationMessage::Status { write_id, poll_ms, is_granted, unobserved_records } => {
+            ReservationMessage::Status { write_id, status, unobserved_records } => {
                 self.receive_unobserved_records(link, write_id, unobserved_records);
-                self.coordinator.record_reservation_status(link, write_id, poll_ms, is_granted);
+                self.coordinator.record_reservation_status(
+                    self.context.now,
+                    link,
+                    write_id,
+                    status,
+                );
                 self.advance_write(write_id);
             }
-            ReservationMessage::Release { write_id, records } => {
+            ReservationMessage::Release { write_id, poll_ms, records } => {
                 if !records.is_empty() {
                     self.receive_broadcast(link, records);
                 }
@@ -97,6 +102,7 @@ impl Core {
                     &mut self.context,
                     write_view!(self),
                     (link, write_id),
+                    poll_ms,
                 );
             }
         }

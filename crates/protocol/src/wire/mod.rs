@@ -29,7 +29,7 @@ pub use self::{
     message::{Message, ReplicaStatus, StartReport, Summary, VersionReport},
     query::{QueryId, QueryRequest, QueryResult, QueryRow, QueryScope},
     release::Release,
-    reservation::ReservationMessage,
+    reservation::{ReservationMessage, ReservationStatus},
 };
 pub(crate) use self::{
     fleet_identity::{FleetIdentity, OLDEST_RECORD_COUNT, create_identity_record},

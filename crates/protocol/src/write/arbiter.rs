@@ -4,7 +4,7 @@
 //! arbiter. It grants the key to one write at a time, gets that write's records with the release, and gives
 //! them to the next one, which is then planned again.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_types::Hash;
 
@@ -15,18 +15,18 @@ use super::{
 use crate::{
     Message,
     context::Context,
-    wire::{Guard, ReservationMessage},
+    wire::{Guard, ReservationMessage, ReservationStatus},
 };
 
 #[derive(Default)]
 pub(crate) struct Arbiter {
-    /// In the order of their arrival. The first of each key has it.
+    /// In the order of their arrival. One has its keys if no earlier one has any of them.
     requests: Vec<Request>,
 }
 
 struct Request {
     writer: LeaseKey,
-    key: Hash,
+    keys: BTreeSet<Hash>,
     poll_ms: u64,
     guard: Guard,
     /// A closed link does not end it, since the write may be in phase two, and its records on their way.
@@ -34,7 +34,13 @@ struct Request {
 }
 
 impl Request {
-    fn send_status(&self, context: &mut Context, view: WriteView, is_granted: bool) {
+    fn send_status(
+        &self,
+        context: &mut Context,
+        view: WriteView,
+        is_granted: bool,
+        is_contended: bool,
+    ) {
         let (link, write_id) = self.writer;
         let records = is_granted.then(|| self.guard.list_unobserved_records(view.records));
         let mut size = 0;
@@ -42,16 +48,35 @@ impl Request {
             size += it.as_bytes().len();
             size <= MAX_BULK_RECORD_SIZE
         }));
-        let poll_ms = self.poll_ms;
-        let status =
-            ReservationMessage::Status { write_id, poll_ms, is_granted, unobserved_records };
+        let status = ReservationStatus { poll_ms: self.poll_ms, is_granted, is_contended };
+        let status = ReservationMessage::Status { write_id, status, unobserved_records };
         view.links.send_message(context, link, Message::Reservation(status.into()));
     }
 }
 
 impl Arbiter {
-    fn find_holder(&self, key: &Hash) -> Option<&Request> {
-        self.requests.iter().find(|request| request.key == *key)
+    /// Iterates in ascending order over the indexes of the requests that have one of `keys`.
+    fn iter_indexes<'a>(&'a self, keys: &'a BTreeSet<Hash>) -> impl Iterator<Item = usize> + 'a {
+        (0..self.requests.len()).filter(|index| !self.requests[*index].keys.is_disjoint(keys))
+    }
+
+    fn send_status(&self, context: &mut Context, view: WriteView, index: usize) {
+        let request = &self.requests[index];
+        let other_index = self.iter_indexes(&request.keys).find(|other| *other != index);
+        let is_granted = other_index.is_none_or(|other| index < other);
+        request.send_status(context, view, is_granted, other_index.is_some());
+    }
+
+    /// Sends its status to the first request of each of `keys`.
+    fn notify_first_requests(&self, context: &mut Context, view: WriteView, keys: &BTreeSet<Hash>) {
+        let mut remaining_keys = keys.clone();
+        for index in self.iter_indexes(keys) {
+            let key_count = remaining_keys.len();
+            remaining_keys.retain(|key| !self.requests[index].keys.contains(key));
+            if remaining_keys.len() < key_count {
+                self.send_status(context, view, index);
+            }
+        }
     }
 
     pub fn handle_request(
@@ -59,29 +84,45 @@ impl Arbiter {
         context: &mut Context,
         view: WriteView,
         writer: LeaseKey,
-        (key, poll_ms, guard): (Hash, u64, Guard),
+        (keys, poll_ms, guard): (BTreeSet<Hash>, u64, Guard),
     ) {
         context.retain_link(writer.0);
         let request =
-            Request { writer, key, poll_ms, guard, expiry: context.now + RESERVATION_TIMEOUT };
-        let index = self.requests.iter().position(|other| other.writer == writer);
-        let is_queued = index.is_some() || self.requests.len() < MAX_LEASES;
-        let is_first = self.find_holder(&key).is_none_or(|holder| holder.writer == writer);
-        request.send_status(context, view, is_queued && is_first);
-        match index {
-            Some(index) => self.requests[index] = request,
-            None => self.requests.extend(is_queued.then_some(request)),
+            Request { writer, keys, poll_ms, guard, expiry: context.now + RESERVATION_TIMEOUT };
+        match self.requests.iter().position(|other| other.writer == writer) {
+            Some(index) if poll_ms < self.requests[index].poll_ms => return,
+            Some(index) if request.keys == self.requests[index].keys => {
+                self.requests[index] = request;
+                return self.send_status(context, view, index);
+            }
+            Some(_) => self.release_request(context, view, writer, poll_ms),
+            None if self.requests.len() >= MAX_LEASES => {
+                return request.send_status(context, view, false, true);
+            }
+            None => {}
         }
+        let keys = request.keys.clone();
+        self.requests.push(request);
+        let index = self.requests.len() - 1;
+        // A holder that is not prepared yet yields, once it learns of this request.
+        if self.iter_indexes(&keys).next() != Some(index) {
+            self.send_status(context, view, index);
+        }
+        self.notify_first_requests(context, view, &keys);
     }
 
     /// This node must have received the records of the write.
-    pub fn release_request(&mut self, context: &mut Context, view: WriteView, writer: LeaseKey) {
-        let Some(index) = self.requests.iter().position(|it| it.writer == writer) else { return };
-        let key = self.requests[index].key;
-        let was_holder = self.find_holder(&key).is_some_and(|holder| holder.writer == writer);
-        self.requests.remove(index);
-        if let Some(next) = self.find_holder(&key).filter(|_| was_holder) {
-            next.send_status(context, view, true);
+    pub fn release_request(
+        &mut self,
+        context: &mut Context,
+        view: WriteView,
+        writer: LeaseKey,
+        poll_ms: u64,
+    ) {
+        let is_released = |it: &Request| it.writer == writer && it.poll_ms <= poll_ms;
+        if let Some(index) = self.requests.iter().position(is_released) {
+            let keys = self.requests.remove(index).keys;
+            self.notify_first_requests(context, view, &keys);
         }
     }
 

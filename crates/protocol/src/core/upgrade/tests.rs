@@ -57,7 +57,8 @@ fn sends_no_appended_message_kind_to_the_previous_release() {
     open_previous_wire_link(&mut core, 1);
     core.accept_member_link(Now::default(), LinkId(2), create_identity(2));
     take_messages(&mut core.context);
-    let release = crate::wire::ReservationMessage::Release { write_id: 1, records: Vec::new() };
+    let release =
+        crate::wire::ReservationMessage::Release { write_id: 1, poll_ms: 0, records: Vec::new() };
     let (appended, probe) = (Message::Reservation(release.into()), Message::Probe { number: 1 });
     for message in [&appended, &probe] {
         core.peers.get_links().broadcast_message(&mut core.context, LinkId::LOCAL, message);

@@ -39,7 +39,7 @@ use crate::{
     LinkId, Message, REPLICA_COUNT, RequestId,
     context::Context,
     peers::{Links, MemberFilter, Peers},
-    wire::ReplicaStatus,
+    wire::{ReplicaStatus, ReservationStatus},
 };
 
 #[derive(Default)]
@@ -333,7 +333,7 @@ impl Coordinator {
             Ok(plan) => {
                 let (uploads, team_id) =
                     (write.request.list_uploaded_blobs(), write.request.compute_pusher_id());
-                let reservation = Reservation::for_request(&write.request, view);
+                let reservation = Reservation::for_request(&write.request, &plan.guard, view);
                 self.writes.insert(
                     write.id,
                     Write { phase: Phase::Preparing, plan, reservation, ..write },
@@ -359,15 +359,13 @@ impl Coordinator {
 
     pub fn record_reservation_status(
         &mut self,
+        now: Duration,
         link: LinkId,
         write_id: RequestId,
-        poll_ms: u64,
-        is_granted: bool,
+        status: ReservationStatus,
     ) {
-        if let Some(reservation) =
-            self.writes.get_mut(&write_id).and_then(|it| it.reservation.as_mut())
-        {
-            reservation.record_status(link, poll_ms, is_granted);
+        if let Some(write) = self.writes.get_mut(&write_id) {
+            write.record_reservation_status(now, link, status);
         }
     }
 

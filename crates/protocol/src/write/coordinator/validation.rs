@@ -77,7 +77,7 @@ impl Write {
     /// Returns whether the plan may be committed now.
     pub(super) fn validate_plan(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         view: WriteView,
         commits: &PendingCommits,
     ) -> Result<bool, WriteError> {
@@ -112,6 +112,7 @@ impl Write {
             // Polls have a resolution of 1 ms.
             self.validation.min_poll_time = context.now + Duration::from_millis(1);
             self.plan.guard = plan.guard;
+            self.update_reservation(context, view);
             return Ok(false);
         }
         if self.needs_unleased_blobs(view.records.get_pools(), &plan) {

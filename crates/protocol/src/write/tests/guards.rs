@@ -124,7 +124,9 @@ fn has_sent_commit(context: &mut Context) -> bool {
 
 fn grant_reservation(coordinator: &mut Coordinator, write_id: RequestId) {
     for &link in ALL_LINKS {
-        coordinator.record_reservation_status(LinkId(link), write_id, 0, true);
+        let status =
+            crate::wire::ReservationStatus { poll_ms: 0, is_granted: true, is_contended: false };
+        coordinator.record_reservation_status(Duration::ZERO, LinkId(link), write_id, status);
     }
 }
 
