@@ -43,6 +43,10 @@ fn decode_annotation(record: &Record) -> Option<(&Record, Annotation)> {
     }
 }
 
+pub fn is_admin_annotation(record: &Record) -> bool {
+    record.decode_attribution().flatten().is_some_and(|it| it.author.is_admin)
+}
+
 impl VersionWrites {
     fn new() -> Self {
         Self { first_time_ms: u64::MAX, records: Box::default() }
@@ -122,6 +126,18 @@ impl AnnotationSet {
     /// Returns the highest sequence of the version's writes, or 0 without any.
     pub fn get_sequence(&self, set_digest: &Hash) -> u64 {
         self.iter_writes(set_digest).next().map_or(0, |(_, write)| write.sequence)
+    }
+
+    /// Lists the stored keys and the values of `key` that a requirement checks: that of each team, or
+    /// only an admin's.
+    pub fn list_author_values(&self, set_digest: &Hash, key: &str) -> BTreeMap<String, String> {
+        let write = self.iter_writes(set_digest).find(|(_, write)| write.values.contains_key(key));
+        let is_by_admin = write.is_some_and(|(record, _)| is_admin_annotation(record));
+        let mut values = self.get_values(set_digest);
+        values.retain(|other, _| {
+            other == key || !is_by_admin && Annotation::unqualify_key(other) == key
+        });
+        values
     }
 
     pub fn get_values(&self, set_digest: &Hash) -> BTreeMap<String, String> {

@@ -21,6 +21,8 @@ pub struct Lifecycle {
     pub(crate) has_spared_writes: bool,
     /// The deletions with the highest revision.
     deletions: Option<Deletions>,
+    /// The revisions of all deletions and purges.
+    deleted_revisions: BTreeSet<u32>,
     /// The earliest restore of the highest revision, which undoes the deletions up to it.
     restore: Option<(u32, Record)>,
     /// Whether a later generation exists, whose creator must have observed a deletion of this one.
@@ -54,10 +56,12 @@ impl Lifecycle {
     }
 
     pub(crate) fn apply_deletion(&mut self, record: &Record, deletion: Deletion) {
+        self.deleted_revisions.insert(deletion.revision);
         insert_deletion(&mut self.deletions, record, &deletion);
     }
 
     pub(crate) fn apply_observed_purge(&mut self, record: &Record, purge: Purge) {
+        self.deleted_revisions.insert(purge.deletion.revision);
         insert_deletion(&mut self.deletions, record, &purge.deletion);
         insert_deletion(&mut self.purges, record, &purge.deletion);
         let candidate = (purge.deletion.revision, purge.sequence, record.clone());
@@ -117,6 +121,10 @@ impl Lifecycle {
         let restored_revision = self.restore.as_ref().map(|(revision, _)| *revision);
         self.is_purged()
             || deleted_revision.max(self.is_superseded.then_some(0)) > restored_revision
+    }
+
+    pub fn has_deletion(&self, revision: u32) -> bool {
+        self.deleted_revisions.contains(&revision)
     }
 
     /// Returns how often the pool was restored. The next deletion or restore has this revision.

@@ -55,6 +55,8 @@ pub struct PinElement {
     pub pin: Option<(Record, Pin)>,
     /// The highest revision that was unpinned.
     pub unpin: Option<(u32, Record)>,
+    /// The earliest unpin of each revision.
+    unpins: BTreeMap<u32, Record>,
     /// By team, the earliest record of its highest revision.
     team_pins: BTreeMap<String, Option<(u32, Record)>>,
     /// The highest unpinned revision of each team. `None` stands for all of them.
@@ -131,6 +133,24 @@ impl PinElement {
         Some((name.split(REPETITION_SEPARATOR).next()?, record))
     }
 
+    /// Returns whether the first unpin of the live pin that `record` repeats has not observed `record`.
+    pub fn has_concurrent_unpin(&self, record: &Record, pin: &Pin) -> bool {
+        let (name, min_revision) = match record.decode_repetition() {
+            Some(it) => {
+                (format_repetition_name(&pin.team, it.request_id), pin.revision.saturating_sub(1))
+            }
+            None => (pin.team.clone(), pin.revision),
+        };
+        // A later unpin does not name a repetition that it has observed and forgotten.
+        let revisions = min_revision..pin.revision.saturating_add(REPETITION_REVISION_COUNT);
+        self.unpins.range(revisions).next().is_some_and(|(revision, unpin)| {
+            let earlier_teams = unpin.decode_earlier_unpinned_teams();
+            let is_named = unpin.decode_unpinned_teams().is_none_or(|it| it.contains(&name))
+                || earlier_teams.iter().any(|(team, it)| *team == name && *it >= pin.revision);
+            *revision < pin.revision || !is_named
+        })
+    }
+
     fn get_unpinned_revision(&self, team: &str) -> Option<u32> {
         let unpinned = [None, Some(team.to_owned())].map(|it| self.unpinned_revisions.get(&it));
         unpinned.into_iter().flatten().max().copied()
@@ -155,6 +175,10 @@ impl PinElement {
 
     pub(crate) fn apply_unpin(&mut self, record: &Record, revision: u32) {
         record.replace_if_prevailing(revision, &mut self.unpin);
+        let earliest = self.unpins.entry(revision).or_insert_with(|| record.clone());
+        if record.get_sort_key() < earliest.get_sort_key() {
+            *earliest = record.clone();
+        }
         let teams = (record.decode_unpinned_teams())
             .map_or(vec![None], |teams| teams.into_iter().map(Some).collect());
         let earlier_teams = record.decode_earlier_unpinned_teams().into_iter();

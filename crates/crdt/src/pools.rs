@@ -110,6 +110,19 @@ impl Pool {
         self.has_unknown_record
     }
 
+    /// Returns whether `record`, which has only advanced heads, is concurrent with a write that it may have beaten.
+    pub fn has_concurrent_write(&self, record: &Record) -> bool {
+        match record.decode_operation() {
+            Some(Operation::WriteSlots(part)) => {
+                part.writes.iter().any(|write| self.contributions.has_concurrent_write(write))
+            }
+            Some(Operation::Pin(pin)) => (self.pins.get_element(&pin.name, pin.set_digest))
+                .is_some_and(|element| element.has_concurrent_unpin(record, &pin)),
+            Some(Operation::RestorePool { revision, .. }) => self.lifecycle.has_deletion(revision),
+            _ => false,
+        }
+    }
+
     fn apply_creation(&mut self, record: &Record, definition: PoolDefinition) {
         self.creation_prefixes.insert(record.get_id_prefix());
         let current = self.get_any_creation();

@@ -87,7 +87,7 @@ fn convert_write_error(error: WriteError) -> ApiError {
         WriteError::Channel(
             ChannelError::Retracted { .. } | ChannelError::RetractedBase { .. },
         ) => ErrorCode::Retracted,
-        WriteError::Annotation(AnnotationError::ForeignKey { .. }) => ErrorCode::Forbidden,
+        WriteError::Annotation(AnnotationError::AdminKey { .. }) => ErrorCode::Forbidden,
         WriteError::Annotation(AnnotationError::TooManyKeys { .. }) => ErrorCode::TooLarge,
         WriteError::Pin(_) | WriteError::Channel(_) | WriteError::Annotation(_) => {
             ErrorCode::Conflict

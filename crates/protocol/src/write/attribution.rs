@@ -39,7 +39,7 @@ impl WriteRequest {
 }
 
 /// Marks the new records of a duplicate as unlisted, if they only advance heads. Returns
-/// whether it has. A slot write keeps `author` if the message has room, since it may beat a concurrent write.
+/// whether it has. A slot write, a pin or a restore keeps `author` if the message has room, since it may beat a concurrent write.
 pub(super) fn mark_duplicate_records(
     planned: &mut [Record],
     records: &Records,
@@ -66,9 +66,12 @@ pub(super) fn mark_duplicate_records(
             _ => false,
         });
     for record in new_records.into_iter().filter(|_| is_unlisted) {
-        let is_slot_write = matches!(record.decode_operation(), Some(Operation::WriteSlots(_)));
+        let may_prevail = matches!(
+            record.decode_operation(),
+            Some(Operation::WriteSlots(_) | Operation::Pin(_) | Operation::RestorePool { .. })
+        );
         *record = match free_size.checked_sub(MAX_ATTRIBUTION_SIZE) {
-            Some(remaining_size) if is_slot_write && records.get_fleet_facts().is_finalized(7) => {
+            Some(remaining_size) if may_prevail && records.get_fleet_facts().is_finalized(7) => {
                 free_size = remaining_size;
                 let (action, author) = (request.get_action(), author.clone());
                 record.with_duplicate_attribution(Attribution { action, author })

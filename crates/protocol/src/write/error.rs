@@ -240,9 +240,9 @@ pub enum AnnotationError {
     )]
     KeyChanged { key: String, value: String, observed_sequence: u64 },
     #[error(
-        "{author} has set key {key:?} to {value:?}, and only its author or an admin may write that key again; nothing was changed"
+        "an admin of team {team:?} has set key {key:?} to {value:?}, and only an admin may write that key again; nothing was changed"
     )]
-    ForeignKey { key: String, value: String, author: String },
+    AdminKey { key: String, value: String, team: String },
     #[error("sequence is {observed_sequence}, but the version's is only {current_sequence}")]
     SequenceNotObserved { observed_sequence: u64, current_sequence: u64 },
     #[error("the version would have {key_count} keys, and the limit is {MAX_KEYS_PER_VERSION}")]

@@ -43,7 +43,8 @@ pub enum PolicyError {
 pub struct UnmetRequirement {
     pub set_digest: Hash,
     pub requirement: Requirement,
-    pub value: Option<String>,
+    /// The stored key and its value.
+    pub value: Option<Box<(String, String)>>,
 }
 
 impl fmt::Display for UnmetRequirement {
@@ -51,7 +52,7 @@ impl fmt::Display for UnmetRequirement {
         let Self { set_digest, requirement, value } = self;
         write!(formatter, "{requirement}, and version {set_digest} has ")?;
         match value {
-            Some(value) => write!(formatter, "{}={value}", requirement.get_key()),
+            Some(entry) => write!(formatter, "{}={}", entry.0, entry.1),
             None => write!(formatter, "no annotation {:?}", requirement.get_key()),
         }
     }
@@ -63,14 +64,15 @@ impl UnmetRequirement {
         set_digest: Hash,
         requirements: impl IntoIterator<Item = &'a Requirement>,
     ) -> Result<(), Self> {
-        let values = pool.annotations.get_values(&set_digest);
         requirements.into_iter().try_for_each(|requirement| {
-            match values.get(requirement.get_key()) {
-                value if requirement.is_met_by(value.map(String::as_str)) => Ok(()),
+            let values = pool.annotations.list_author_values(&set_digest, requirement.get_key());
+            let is_missing = values.is_empty();
+            match values.into_iter().find(|(_, value)| !requirement.is_met_by(Some(value))) {
+                None if !is_missing => Ok(()),
                 value => Err(Self {
                     set_digest,
                     requirement: requirement.clone(),
-                    value: value.cloned(),
+                    value: value.map(Box::new),
                 }),
             }
         })

@@ -124,7 +124,7 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
                 && push.revision.is_none_or(|revision| revision == add.revision)
         }
         (WriteRequest::Annotate(request), Operation::Annotate(annotation)) => {
-            derive_annotation(request) == *annotation
+            derive_annotation(request) == annotation.unqualify_keys()
         }
         (_, Operation::WriteSlots(part)) => is_batch_origin(request, part),
         (WriteRequest::SlotPush(push), Operation::Keep(keep)) => {

@@ -6,7 +6,7 @@ use mergemesh_api::{
     ApiError, AuditEntry, AuditPage, AuditParameters, DEFAULT_PAGE_LIMIT, ErrorCode, PoolAddress,
     TimeCursor, parse_time, quote_text,
 };
-use mergemesh_crdt::{Operation, OrSet, Record, SlotWrite};
+use mergemesh_crdt::{OrSet, Record, SlotWrite};
 use mergemesh_types::{Hash, WriteAction, derive_contribution_id};
 
 use self::entries::create_entry;
@@ -74,10 +74,10 @@ impl Node {
     /// A write that has only advanced heads matters only beside a concurrent one, which it may have beaten.
     fn is_unlisted_duplicate(&self, record: &Record) -> bool {
         let has_concurrent_write = || {
-            let Operation::WriteSlots(part) = record.decode_operation()? else { return None };
-            let core = &self.read_state().core;
-            let set = &core.get_pools().get_pool(&part.pool_id)?.contributions;
-            Some(part.writes.iter().any(|write| set.has_concurrent_write(write)))
+            let pool_id = record.decode_operation()?.get_pool_id()?;
+            Some(
+                self.read_state().core.get_pools().get_pool(&pool_id)?.has_concurrent_write(record),
+            )
         };
         record.is_attributed_duplicate() && has_concurrent_write() != Some(true)
     }

@@ -1,8 +1,8 @@
 //! The plan of an annotation.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::{Annotation, AnnotationSet, Operation, Record};
+use mergemesh_crdt::{Annotation, AnnotationSet, Operation, is_admin_annotation};
 
 use super::{Plan, Planner, pools::limit_record_size};
 use crate::write::{
@@ -12,46 +12,42 @@ use crate::write::{
     tuning::MAX_KEYS_PER_VERSION,
 };
 
-/// Returns the author of `write`, unless `requester` may replace its values.
-fn find_foreign_author(
-    record: &Record,
-    write: &Annotation,
-    requester: &Requester,
-) -> Option<String> {
-    let is_by_admin = record.decode_attribution().flatten().is_some_and(|it| it.author.is_admin);
-    let is_foreign = !requester.is_admin && (is_by_admin || write.team != requester.team);
-    let role = if is_by_admin { "an admin of " } else { "" };
-    is_foreign.then(|| format!("{role}team {:?}", write.team))
-}
-
-/// Fails if one of the request's keys has got another value since `observed_sequence` or has another
-/// author, or if the version would have too many keys. Writes of other keys are no conflict.
-fn check_keys(
+/// Returns the values that the request stores. A key of another team keeps its value, and the requester's
+/// gets a qualified key.
+///
+/// Fails if one of the request's keys has got another value since `observed_sequence` or is an admin's, or
+/// if the version would have too many keys. Writes of other keys are no conflict.
+fn qualify_values(
     annotations: &AnnotationSet,
     request: &AnnotateRequest,
     observed_sequence: u64,
-) -> Result<(), AnnotationError> {
+) -> Result<BTreeMap<String, String>, AnnotationError> {
+    let (Requester { team, is_admin }, mut values) = (&request.requester, request.values.clone());
     let mut keys = BTreeSet::new();
     for (record, write) in annotations.iter_writes(&request.set_digest) {
-        let foreign_author = find_foreign_author(record, &write, &request.requester);
         for (key, value) in write.values.into_iter().filter(|(key, _)| keys.insert(key.clone())) {
-            let is_different = request.values.get(&key).is_some_and(|own| *own != value);
-            if is_different && write.sequence > observed_sequence {
+            let request_key = Annotation::unqualify_key(&key);
+            let Some(own_value) = request.values.get(request_key) else { continue };
+            let is_qualified = request_key != key;
+            if is_qualified && write.team != *team && !is_admin {
+                continue;
+            } else if *own_value != value && write.sequence > observed_sequence {
                 return Err(AnnotationError::KeyChanged { key, value, observed_sequence });
-            }
-            // An equal value would make the requester the key's author.
-            if let Some(author) =
-                foreign_author.clone().filter(|_| request.values.contains_key(&key))
-            {
-                return Err(AnnotationError::ForeignKey { key, value, author });
+            } else if is_qualified || *is_admin {
+                continue;
+            } else if is_admin_annotation(record) {
+                return Err(AnnotationError::AdminKey { key, value, team: write.team });
+            } else if write.team != *team {
+                values.remove(&key);
+                values.insert(Annotation::qualify_key(&key, team), own_value.clone());
             }
         }
     }
     // Concurrent writes can exceed the limit together, so only a set of keys that grows is limited.
     let limit = keys.len().max(MAX_KEYS_PER_VERSION);
-    keys.extend(request.values.keys().cloned());
+    keys.extend(values.keys().cloned());
     (keys.len() <= limit)
-        .then_some(())
+        .then_some(values)
         .ok_or(AnnotationError::TooManyKeys { key_count: keys.len() })
 }
 
@@ -78,19 +74,20 @@ impl Planner<'_> {
             team: request.requester.team.clone(),
             values: request.values.clone(),
         };
-        let attempt = annotations.iter_writes(&set_digest).find(|(_, write)| *write == annotation);
+        let is_attempt = |write: &Annotation| write.unqualify_keys() == annotation;
+        let attempt = annotations.iter_writes(&set_digest).find(|(_, write)| is_attempt(write));
         plan.is_duplicate = attempt.is_some();
         // The later writes come along, so that a sole survivor does not go back to this one.
         let later = (annotations.iter_writes(&set_digest))
-            .take_while(|(_, write)| write.sequence > observed_sequence && *write != annotation);
+            .take_while(|(_, write)| write.sequence > observed_sequence && !is_attempt(write));
         plan.records.extend(limit_record_size(later.map(|(record, _)| record.clone())));
         plan.records.push(match attempt {
             Some((record, _)) => record.clone(),
             None => {
                 // The policy's refusal comes first, since no other key would pass it.
                 Action::new(ActionKind::Annotation).check_policy(pool, &request.requester)?;
-                check_keys(annotations, request, observed_sequence)?;
-                self.create_record(&Operation::Annotate(annotation))
+                let values = qualify_values(annotations, request, observed_sequence)?;
+                self.create_record(&Operation::Annotate(Annotation { values, ..annotation }))
             }
         });
         Ok(Plan { subject_id: pool_id, ..plan })

@@ -36,7 +36,7 @@ pub use self::{
 };
 use super::{
     error::WriteError,
-    request::{SlotAck, WriteRequest},
+    request::{SlotAck, SlotGuard, WriteRequest},
 };
 use crate::{
     records::Records,
@@ -201,7 +201,15 @@ impl<'a> Planner<'a> {
                     planner.plan_retraction(*contribution_id, requester, *conflict_id)
                 })?,
         };
-        self.check_policy(request, &mut plan)?;
+        match (self.check_policy(request, &mut plan), request) {
+            // This may be the retry of a saved activation, which a policy must not refuse.
+            (Err(_), WriteRequest::Activate { pool_id, contribution_id, guard, .. })
+                if plan.is_duplicate && *guard == SlotGuard::default() =>
+            {
+                plan = self.plan_slots(*pool_id, |it| it.confirm_activation(*contribution_id))?;
+            }
+            (result, _) => result?,
+        }
         self.check_named_set(request, &plan)?;
         let ancestor_payload_hashes = self.check_overlap(request, &plan)?;
         self.lease_inactive_payloads(request, &mut plan)?;

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::{Operation, OrSet, PinElement, Pool, SlotAction};
-use mergemesh_types::{Contribution, ContributionSet, Policy};
+use mergemesh_crdt::{Operation, OrSet, PinElement, Pool};
+use mergemesh_types::{Contribution, ContributionSet, Hash, Policy, Weight};
 
 use super::{Plan, Planner};
 use crate::write::{
@@ -61,31 +61,79 @@ impl<'a> NamedSet<'a> {
     }
 }
 
-/// Returns whether a push, an activation or a rollback has made `entry` live with its weight.
-fn was_selected(set: &OrSet, entry: &Contribution) -> bool {
-    let id = &entry.contribution_id;
-    let mut adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
-    adds.any(|(record, add)| {
-        add.weight == entry.weight && matches!(record.decode_operation(), Some(Operation::Add(_)))
-    }) || set.list_slots(id).iter().any(|slot| {
-        (set.iter_contribution_writes(id, slot, 0))
-            .any(|it| it.write.action == SlotAction::Select && it.write.weight == entry.weight)
-    })
+/// Lists the team and the weight of each push, activation and rollback that has made the contribution live.
+fn list_selections(set: &OrSet, id: &Hash) -> Vec<(String, Weight)> {
+    let adds = (set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds()))
+        .filter(|(record, _)| matches!(record.decode_operation(), Some(Operation::Add(_))));
+    let mut selections = Vec::from_iter(adds.map(|(_, add)| (add.team, add.weight)));
+    for slot in set.list_slots(id) {
+        let selected =
+            set.iter_contribution_writes(id, &slot, 0).filter_map(|it| it.get_selection());
+        selections.extend(selected.map(|it| (slot.team.clone(), it.weight)));
+    }
+    selections
 }
 
-/// Counts each of `entries` for the teams that have it live, or else for its first pusher.
-fn count_team_entries(set: &OrSet, entries: &ContributionSet) -> BTreeMap<String, usize> {
-    let mut counts = BTreeMap::new();
-    for Contribution { contribution_id, .. } in entries.iter() {
-        let live = set.list_memberships(contribution_id).into_iter().filter(|it| it.is_live());
-        let mut teams = BTreeSet::from_iter(live.map(|it| it.slot.team));
-        if teams.is_empty() {
-            let add = set.get_tag(contribution_id).and_then(|tag| tag.decode_adds().next());
-            teams.extend(add.map(|(_, add)| add.team));
+/// Lists the teams that have made the contribution live, or else its first pusher.
+fn list_owners(set: &OrSet, id: &Hash) -> BTreeSet<String> {
+    let mut teams = BTreeSet::from_iter(list_selections(set, id).into_iter().map(|(team, _)| team));
+    if teams.is_empty() {
+        let add = set.get_tag(id).and_then(|tag| tag.decode_adds().next());
+        teams.extend(add.map(|(_, add)| add.team));
+    }
+    teams
+}
+
+/// By team, the owners of each entry that counts for it.
+type Assignment<'a> = BTreeMap<&'a str, Vec<&'a BTreeSet<String>>>;
+
+/// Assigns an entry to one of its `owners` along an augmenting path, and returns whether one exists.
+fn assign_entry<'a>(
+    owners: &'a BTreeSet<String>,
+    assignment: &mut Assignment<'a>,
+    visited: &mut BTreeSet<&'a str>,
+    get_capacity: &impl Fn(&str) -> usize,
+) -> bool {
+    for team in owners.iter().map(String::as_str) {
+        if !visited.insert(team) {
+            continue;
         }
-        for team in teams {
-            *counts.entry(team).or_default() += 1;
+        let mut entries = assignment.remove(team).unwrap_or_default();
+        let has_room = entries.len() < get_capacity(team)
+            || (entries.iter().position(|it| assign_entry(it, assignment, visited, get_capacity)))
+                .map(|index| entries.swap_remove(index))
+                .is_some();
+        entries.extend(has_room.then_some(owners));
+        assignment.insert(team, entries);
+        if has_room {
+            return true;
         }
+    }
+    false
+}
+
+/// Counts each of `entries` for one of its owners, since a set does not show whose slot had it. No team
+/// exceeds its capacity if any assignment avoids that.
+fn count_team_entries(
+    set: &OrSet,
+    entries: &ContributionSet,
+    get_capacity: impl Fn(&str) -> usize,
+) -> BTreeMap<String, usize> {
+    let owners = Vec::from_iter(entries.iter().map(|it| list_owners(set, &it.contribution_id)));
+    let teams = BTreeSet::from_iter(owners.iter().flatten().map(String::as_str));
+    let capacities = BTreeMap::from_iter(teams.into_iter().map(|it| (it, get_capacity(it))));
+    let (mut assignment, mut counts) = (Assignment::new(), BTreeMap::new());
+    // A search that fails has only visited teams through which no later one succeeds.
+    let mut visited = BTreeSet::new();
+    for entry_owners in &owners {
+        if assign_entry(entry_owners, &mut assignment, &mut visited, &|team| capacities[team]) {
+            visited.clear();
+        } else if let Some(team) = entry_owners.first() {
+            *counts.entry(team.clone()).or_default() += 1;
+        }
+    }
+    for (team, assigned) in assignment {
+        *counts.entry(team.to_owned()).or_default() += assigned.len();
     }
     counts
 }
@@ -102,7 +150,7 @@ fn check_limits(set: &OrSet, policy: &Policy, named: &NamedSet) -> Result<(), Wr
         let norm = tag.decode_details().norm;
         let action = Action { weight: Some(weight), norm, ..Action::new(ActionKind::Selection) };
         // An earlier version may have a checkpoint that was replaced since its review.
-        let result = match was_selected(set, entry) {
+        let result = match list_selections(set, &contribution_id).iter().any(|it| it.1 == weight) {
             true => Ok(()),
             false => action.check_team(policy, &add.team),
         };
@@ -111,11 +159,14 @@ fn check_limits(set: &OrSet, policy: &Policy, named: &NamedSet) -> Result<(), Wr
         })?;
     }
     let Some(limit) = policy.max_live else { return Ok(()) };
-    let current_counts = named.current.map(|it| count_team_entries(set, it)).unwrap_or_default();
-    for (team, live_count) in count_team_entries(set, named.contributions) {
-        // A replacement of a contribution that is live, or that the name has, is always allowed.
-        let current_count = current_counts.get(&team).copied().unwrap_or_default();
-        if live_count > set.count_live_slots(&team).max(current_count).max(limit as usize) {
+    // A replacement of a contribution that is live, or that the name has, is always allowed.
+    let get_limit = |team: &str| set.count_live_slots(team).max(limit as usize);
+    let current_counts =
+        named.current.map(|it| count_team_entries(set, it, get_limit)).unwrap_or_default();
+    let get_capacity =
+        |team: &str| get_limit(team).max(current_counts.get(team).copied().unwrap_or_default());
+    for (team, live_count) in count_team_entries(set, named.contributions, get_capacity) {
+        if live_count > get_capacity(&team) {
             return Err(PolicyError::LiveCountExceeded { limit, team, live_count }.into());
         }
     }

@@ -28,7 +28,7 @@ pub(crate) fn derive_annotation(request: &AnnotateRequest) -> Annotation {
 
 impl AnnotationLedger {
     pub(super) fn apply_annotation(&mut self, annotation: Annotation) {
-        self.hashes.insert(hash_annotation(&annotation));
+        self.hashes.insert(hash_annotation(&annotation.unqualify_keys()));
         for (key, value) in annotation.values {
             let latest =
                 self.latest.entry((annotation.pool_id, annotation.set_digest, key)).or_default();

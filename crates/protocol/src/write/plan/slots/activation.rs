@@ -53,10 +53,6 @@ impl SlotPlanner<'_> {
         // A plain push is no slot write that a `Keep` could name, so a new write ends its conflict.
         let is_unchanged =
             own.is_live() && !is_weight_changed && !self.set.has_concurrent_plain_push(&id, &live);
-        if is_unchanged && guard == SlotGuard::default() {
-            let is_duplicate = !self.resolve_weight_conflicts(id);
-            return Ok(Plan { is_duplicate, ..self.confirm_contribution(id, None) });
-        }
         // The orders of different slots are unrelated, so each live one needs the new weight.
         let mut slots = self.set.list_activated_slots(&id, &own);
         let own_slots = BTreeSet::from_iter(slots.clone());
@@ -66,6 +62,12 @@ impl SlotPlanner<'_> {
         self.plan.is_duplicate = is_unchanged && self.set.list_overridden_writes(&id).is_empty();
         self.plan.records.extend(self.list_add_records(&id));
         Ok(self.select_contribution(write_id, id, weight, slots, observed_sequence))
+    }
+
+    /// Plans the activation of a live contribution without a new record.
+    pub(in crate::write) fn confirm_activation(mut self, id: Hash) -> Result<Plan, WriteError> {
+        self.recall_payloads(&[self.get_saved(id)?])?;
+        Ok(self.confirm_contribution(id, None))
     }
 
     pub(in crate::write) fn plan_deactivation(

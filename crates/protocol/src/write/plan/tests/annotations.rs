@@ -85,31 +85,66 @@ fn a_promotion_needs_its_own_requirements_and_a_teams_needs_the_policys() {
     assert!(node.plan_write(&saved).unwrap().is_duplicate);
 }
 
+/// Stores `pair` as the next annotation of version 2, with its attribution.
+fn annotate_version(
+    node: &mut Node,
+    pool_id: Hash,
+    (team, is_admin): (&str, bool),
+    pair: &str,
+) -> Result<WriteRequest, WriteError> {
+    let annotations = &node.records.get_pools().get_pool(&pool_id).unwrap().annotations;
+    let mut request = create_annotation(pool_id, 2, annotations.get_sequence(&Hash([2; 32])), pair);
+    if let WriteRequest::Annotate(request) = &mut request {
+        request.requester = Requester { team: team.to_owned(), is_admin };
+    }
+    let mut records = node.plan_write(&request)?.records;
+    let author = mergemesh_crdt::Author { team: team.into(), is_admin, ..Default::default() };
+    attribute_records(&mut records, &[], &node.records, &request, &author)?;
+    node.records.restore_records(&records);
+    Ok(request)
+}
+
 #[test]
-fn a_team_writes_no_key_of_another_author() {
-    for (team, is_admin) in [("review", false), ("evaluation", true)] {
-        let (mut node, pool_id) = create_finalized_node();
-        let create_request = |sequence, pair, team: &str, is_admin| {
-            let mut request = create_annotation(pool_id, 2, sequence, pair);
-            if let WriteRequest::Annotate(request) = &mut request {
-                request.requester = Requester { team: team.to_owned(), is_admin };
-            }
-            request
-        };
-        let request = create_request(0, "accuracy=0.2", team, is_admin);
-        let mut records = node.plan_write(&request).unwrap().records;
-        let author = mergemesh_crdt::Author { team: team.into(), is_admin, ..Default::default() };
-        attribute_records(&mut records, &[], &node.records, &request, &author).unwrap();
-        node.records.restore_records(&records);
+fn a_team_writes_no_key_of_an_admin() {
+    let (mut node, pool_id) = create_finalized_node();
+    annotate_version(&mut node, pool_id, ("evaluation", true), "accuracy=0.2").unwrap();
+    for team in ["evaluation", "review"] {
         for pair in ["accuracy=0.99", "accuracy=0.2"] {
-            let error = node.plan_write(&create_annotation(pool_id, 2, 1, pair)).err();
+            let error = annotate_version(&mut node, pool_id, (team, false), pair).err();
             assert!(matches!(
                 error,
-                Some(WriteError::Annotation(AnnotationError::ForeignKey { .. }))
+                Some(WriteError::Annotation(AnnotationError::AdminKey { .. }))
             ));
-            assert!(node.plan_write(&create_request(1, pair, team, is_admin)).is_ok());
-            assert!(node.plan_write(&create_request(1, pair, "operators", true)).is_ok());
         }
-        assert!(node.plan_write(&create_annotation(pool_id, 2, 1, "loss=3")).is_ok());
+    }
+    annotate_version(&mut node, pool_id, ("operators", true), "accuracy=0.99").unwrap();
+    annotate_version(&mut node, pool_id, ("evaluation", false), "loss=3").unwrap();
+}
+
+#[test]
+fn a_requirement_needs_the_score_of_each_team_or_that_of_an_admin() {
+    let (mut node, pool_id) = create_finalized_node();
+    let [first, second, admin] = [("research", false), ("evaluation", false), ("operators", true)];
+    for (author, pair, expected_values, is_met) in [
+        (first, "accuracy=0.99", &["0.99"][..], true),
+        (second, "accuracy=0.2", &["0.99", "0.2"], false),
+        (first, "accuracy=0.98", &["0.98", "0.2"], false),
+        (second, "accuracy=0.98", &["0.98", "0.98"], true),
+        (first, "accuracy=0.1", &["0.1", "0.98"], false),
+        (second, "accuracy=0.3", &["0.1", "0.3"], false),
+        (admin, "accuracy=0.95", &["0.95", "0.3"], true),
+    ] {
+        let request = annotate_version(&mut node, pool_id, author, pair).unwrap();
+        assert!(node.plan_write(&request).unwrap().is_duplicate, "{pair}");
+        let annotations = &node.records.get_pools().get_pool(&pool_id).unwrap().annotations;
+        let values = Vec::from_iter(annotations.get_values(&Hash([2; 32])).into_values());
+        assert_eq!(values, expected_values);
+        let mut promotion = create_promotion(&node, pool_id, 2, "research");
+        promotion.requirements = vec!["accuracy>=0.9".parse().unwrap()];
+        assert_eq!(
+            node.plan_write(&WriteRequest::Promote(promotion.into())).is_ok(),
+            is_met,
+            "{pair}"
+        );
     }
 }

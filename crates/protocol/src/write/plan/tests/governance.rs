@@ -6,13 +6,8 @@ use mergemesh_types::Policy;
 use super::*;
 use crate::{SlotError, SlotPush, SlotTarget, TeamRequest, write::error::PoolError};
 
-pub(super) fn commit_slot_push(
-    node: &mut Node,
-    pool_id: Hash,
-    payload: u8,
-    is_staged: bool,
-) -> Hash {
-    let push = SlotPush {
+pub(super) fn create_slot_push(pool_id: Hash, payload: u8, is_staged: bool) -> SlotPush {
+    SlotPush {
         pool_id,
         payload: BlobRef { hash: Hash([payload; 32]), size: 8 },
         revision: Some(0),
@@ -23,8 +18,16 @@ pub(super) fn commit_slot_push(
         target: SlotTarget::Named("run".into()),
         is_staged,
         guard: SlotGuard::default(),
-    };
-    commit_write(node, WriteRequest::SlotPush(push)).0
+    }
+}
+
+pub(super) fn commit_slot_push(
+    node: &mut Node,
+    pool_id: Hash,
+    payload: u8,
+    is_staged: bool,
+) -> Hash {
+    commit_write(node, WriteRequest::SlotPush(create_slot_push(pool_id, payload, is_staged))).0
 }
 
 pub(super) fn create_deactivation(
@@ -339,4 +342,19 @@ fn an_inherited_weight_is_refused_only_if_an_element_may_exceed_the_limit() {
     commit_write(&mut node, create_request(4, Some(Weight::MAX)));
     let error = node.plan_write(&create_request(5, None)).err();
     assert!(matches!(error, Some(WriteError::Slot(SlotError::WeightRequired { .. }))));
+}
+
+#[test]
+fn a_policy_does_not_refuse_the_retry_of_an_activation_without_a_guard() {
+    let (mut node, pool_id) = create_finalized_node();
+    let contribution_id = commit_slot_push(&mut node, pool_id, 2, true);
+    let (requester, guard) = (create_requester("vision"), SlotGuard::default());
+    let request =
+        WriteRequest::Activate { pool_id, contribution_id, weight: None, requester, guard };
+    commit_write(&mut node, request.clone());
+    let change = create_policy_change(&node, pool_id, Policy { freeze: true, ..Policy::default() });
+    commit_write(&mut node, change);
+    let retry = node.plan_write(&request).unwrap();
+    assert!(retry.is_duplicate);
+    assert!(retry.records.iter().all(|it| node.records.get_stored().has_record(it.get_id())));
 }

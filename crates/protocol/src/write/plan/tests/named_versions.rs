@@ -4,10 +4,10 @@ use mergemesh_crdt::Pin;
 use mergemesh_types::{ContributionSet, Policy};
 
 use super::{
-    governance::{commit_slot_push, create_deactivation, create_policy_change},
+    governance::{commit_slot_push, create_deactivation, create_policy_change, create_slot_push},
     *,
 };
-use crate::{SlotError, write::PolicyError};
+use crate::{SlotError, SlotPush, write::PolicyError};
 
 fn create_set(entries: &[(u8, f32)]) -> ContributionSet {
     let create_entry = |&(payload, weight): &(u8, f32)| Contribution {
@@ -161,5 +161,29 @@ fn successive_promotions_do_not_accumulate_past_max_live() {
         let error = node.plan_write(&create_move(&node, 11, &[(2, 1.0), (3, 1.0)])).err();
         assert!(matches!(error, Some(WriteError::Policy(PolicyError::LiveCountExceeded { .. }))));
         assert!(node.plan_write(&create_move(&node, 11, &[(3, 1.0)])).is_ok());
+    }
+}
+
+#[test]
+fn a_shared_contribution_counts_for_any_owner_that_stays_within_max_live() {
+    for [first_team, second_team] in [["a", "b"], ["b", "a"]] {
+        let (mut node, pool_id) = create_finalized_node();
+        let policy = Policy { max_live: Some(1), ..Policy::default() };
+        let change = create_policy_change(&node, pool_id, policy);
+        commit_write(&mut node, change);
+        for (team, payload) in
+            [(first_team, 2), (first_team, 3), (second_team, 2), (second_team, 4)]
+        {
+            let push = SlotPush {
+                requester: create_requester(team),
+                ..create_slot_push(pool_id, payload, false)
+            };
+            commit_write(&mut node, WriteRequest::SlotPush(push));
+        }
+        for entries in [[(2, 1.0), (3, 1.0)], [(2, 1.0), (4, 1.0)]] {
+            assert_eq!(find_error(&node, pool_id, "serving", &entries), None);
+        }
+        let error = find_error(&node, pool_id, "serving", &[(2, 1.0), (3, 1.0), (4, 1.0)]);
+        assert!(matches!(error, Some(WriteError::Policy(PolicyError::LiveCountExceeded { .. }))));
     }
 }

@@ -220,3 +220,33 @@ fn refuses_to_promote_a_revision_that_only_its_successor_shows_as_retracted() {
     let error = ChannelError::Retracted { set_digest: request.version.set_digest, contribution_id };
     assert_eq!(node.plan_write(&WriteRequest::Promote(request.into())).err(), Some(error.into()));
 }
+
+#[test]
+fn a_repeated_pin_or_restore_is_concurrent_only_with_a_removal_that_has_not_observed_it() {
+    for (is_pin, is_concurrent) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut node, pool_id, _) = create_finalized_node();
+        let create_request = |node: &Node, is_removal: bool| match is_pin {
+            true => create_pin_write(node, pool_id, 8, (!is_removal).then_some("vision")),
+            false => create_pool_write(node, pool_id, is_removal),
+        };
+        let commit_request = |node: &mut Node, is_removal| {
+            let records = node.plan_write(&create_request(node, is_removal)).unwrap().records;
+            let is_new = |it: &&Record| !node.records.get_stored().has_record(it.get_id());
+            let new_record = records.iter().find(is_new).unwrap().clone();
+            node.records.restore_records(&records);
+            new_record
+        };
+        if !is_pin {
+            commit_request(&mut node, true);
+        }
+        commit_request(&mut node, false);
+        let removal = node.plan_write(&create_request(&node, true)).unwrap().records;
+        let repetition = commit_request(&mut node, false);
+        if is_concurrent {
+            node.records.restore_records(&removal);
+        }
+        assert_eq!(get_pool(&node, &pool_id).has_concurrent_write(&repetition), is_concurrent);
+        commit_request(&mut node, true);
+        assert_eq!(get_pool(&node, &pool_id).has_concurrent_write(&repetition), is_concurrent);
+    }
+}
