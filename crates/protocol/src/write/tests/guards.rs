@@ -289,7 +289,7 @@ fn a_write_waits_for_no_record_on_another_topic() {
     let coordinator = &mut Coordinator::default();
     start_write(&node, coordinator, context, WRITE_ID, create_slot_push(node.pool_id));
     assert_eq!(answer_prepare(&node, context), []);
-    node.advance_write(coordinator, context, ALL_LINKS, ReplicaStatus::Prepared);
+    prepare_write(&node, coordinator, context, WRITE_ID);
     assert!(has_sent_commit(context));
 }
 

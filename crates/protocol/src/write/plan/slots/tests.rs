@@ -666,7 +666,7 @@ fn only_the_retry_of_a_cancelled_selection_awaits_it() {
     let deactivation = node.clone().deactivate(1, "admin").unwrap();
     let push = node.guard_push(SlotPush { weight: create_weight(2.0), ..create_run_push(1) }, 1);
     let write_id = node.push(push.clone()).unwrap().slots.write_id;
-    let repetition = node.activate(1, "a", None).unwrap().slots;
+    let repetition = node.write(|it| it.confirm_activation(get_id(1))).unwrap().slots;
     assert_eq!((repetition.write_id, repetition.is_foreign_batch), (write_id, true));
     node.store_records(&deactivation.records);
     assert_eq!(node.deactivate(1, "admin").unwrap().slots.write_id, None);
