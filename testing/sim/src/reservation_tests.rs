@@ -174,3 +174,43 @@ fn one_of_a_simultaneous_unpin_and_repeated_pin_succeeds() {
         assert_eq!(ack_count, 1, "both requests fail at {delay_ms} ms");
     }
 }
+
+#[test]
+fn a_slot_push_does_not_wait_for_the_transfer_of_an_earlier_one() {
+    let (mut world, pool_id) = start_fleet(0);
+    let create_request = |number| create_push(pool_id, number, SlotTarget::Named("run".to_owned()));
+    let mut slow_request = create_request(1);
+    if let WriteRequest::SlotPush(push) = &mut slow_request {
+        push.payload.size = 40_000_000;
+    }
+    world.network.interfaces[0].upload_rate = 2e6;
+    world.send_request(0, slow_request, 0);
+    world.run_for(Duration::from_secs(4)).unwrap();
+    assert_eq!(world.send_simultaneously(&[59], |_| create_request(2)), 1);
+    let pool = world.get_process(59).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    let is_live = |number| pool.contributions.get_live(&create_blob(number).hash).is_some();
+    assert_eq!([1, 2].map(is_live), [false, true]);
+}
+
+#[test]
+fn a_slot_push_is_acknowledged_while_its_arbiter_is_cut_off() {
+    for cut_off_node in 1..5 {
+        let mut world = World::new(Scenario::create_scale_test(0, 5), None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("first").unwrap();
+        let sides =
+            world.list_nodes().map(|node| Some(usize::from(node == cut_off_node))).collect();
+        world.partition_nodes(sides, false, 2 * WRITE_TIME);
+        let previous_count = world.report.ack_count;
+        // Each team has another arbiter.
+        for number in 0..20 {
+            let mut request = create_push(pool_id, number, SlotTarget::Named("run".to_owned()));
+            if let WriteRequest::SlotPush(push) = &mut request {
+                push.requester.team = format!("team{number}");
+            }
+            world.send_request(0, request, 0);
+        }
+        world.run_for(WRITE_TIME).unwrap();
+        assert_eq!(world.report.ack_count - previous_count, 20);
+    }
+}
