@@ -193,8 +193,8 @@ fn a_slot_push_does_not_wait_for_the_transfer_of_an_earlier_one() {
 }
 
 #[test]
-fn a_slot_push_is_acknowledged_while_its_arbiter_is_cut_off() {
-    for cut_off_node in 1..5 {
+fn one_of_two_simultaneous_slot_pushes_succeeds_while_their_arbiter_is_cut_off() {
+    for cut_off_node in 2..5 {
         let mut world = World::new(Scenario::create_scale_test(0, 5), None);
         world.start_joined_fleet().unwrap();
         let pool_id = world.create_pool_everywhere("first").unwrap();
@@ -203,12 +203,15 @@ fn a_slot_push_is_acknowledged_while_its_arbiter_is_cut_off() {
         world.partition_nodes(sides, false, 2 * WRITE_TIME);
         let previous_count = world.report.ack_count;
         // Each team has another arbiter.
-        for number in 0..20 {
+        for number in 0..40 {
             let mut request = create_push(pool_id, number, SlotTarget::Named("run".to_owned()));
             if let WriteRequest::SlotPush(push) = &mut request {
-                push.requester.team = format!("team{number}");
+                push.requester.team = format!("team{}", number / 2);
+                let name = mergemesh_crdt::SlotName::Named("run".to_owned());
+                let slot = mergemesh_crdt::SlotKey { team: push.requester.team.clone(), name };
+                push.guard.head = Some(slot.compute_initial_head());
             }
-            world.send_request(0, request, 0);
+            world.send_request(number % 2, request, 0);
         }
         world.run_for(WRITE_TIME).unwrap();
         assert_eq!(world.report.ack_count - previous_count, 20);

@@ -14,7 +14,8 @@ use crate::{
 const MAX_SEARCHED_MAJOR_COUNT: usize = 4096;
 
 impl AppliedWrite {
-    /// Returns whether both writes make the same change to the same head, and so count as one.
+    /// Returns whether both writes make the same change to the same head. A write that has observed one of
+    /// them does not descend from the other.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         self.write == other.write
     }
@@ -85,7 +86,7 @@ impl OrSet {
             });
         let mut writes = recent.filter(|it| it.get_level() == (major, 0)).chain(older);
         let first = writes.next()?;
-        writes.all(|other| other.is_equivalent(first)).then_some(first)
+        writes.all(|other| other.order == first.order).then_some(first)
     }
 
     /// Returns whether `write` is `ancestor`, or has observed it through a chain of writes. `None` means
@@ -108,7 +109,7 @@ impl OrSet {
             }
             current = self.find_observed_write(current).filter(|it| it.order < current.order)?;
         }
-        Some(current.is_equivalent(ancestor))
+        Some(current.order == ancestor.order)
     }
 
     /// Returns whether [`Self::is_descendant`] may skip writes. Its result then relies on this set

@@ -257,14 +257,18 @@ fn a_request_that_changes_nothing_awaits_no_write_that_has_lost_in_another_slot(
 }
 
 #[test]
-fn equal_concurrent_writes_are_both_served_and_both_superseded() {
+fn equal_concurrent_writes_are_both_served_and_only_the_observed_one_is_superseded() {
     let (mut near, mut far) = (Replica::default(), Replica::default());
     let writes = [near.push_to_slot("math", 1, 1), far.push_to_slot("math", 1, 1)];
-    near.receive_records(&far);
-    assert_eq!(writes.map(|write| near.check_version(write, &[(1, 1)])), [Ok(()); 2]);
+    let mut united = near.copy_replica();
+    united.receive_records(&far);
+    assert_eq!(writes.map(|write| united.check_version(write, &[(1, 1)])), [Ok(()); 2]);
+    let lost = Outcome::Lost(Loss::ConcurrentWrite(get_id(1)));
     for payload in 2..100 {
-        near.push_to_slot("math", payload, 1);
-        assert_eq!(writes.map(|write| near.check_version(write, &[(payload, 1)])), [Ok(()); 2]);
+        far.push_to_slot("math", payload, 1);
+        near.receive_records(&far);
+        let outcomes = writes.map(|write| near.get_outcome(write, &[(payload, 1)]));
+        assert_eq!(outcomes, [lost.clone(), Outcome::Served]);
     }
 }
 

@@ -2,17 +2,17 @@
 //!
 //! It asks at its start, so that the round trip overlaps phase one. If another write asks for the same key
 //! before its replicas are prepared, it yields and asks again once they are, so that no write waits for
-//! another one's transfer. If the arbiter does not answer, the fleet is not connected, and the write goes
-//! on as in any partition.
+//! another one's transfer. If the arbiter does not answer, the next member takes its role. If that is
+//! silent too, the fleet is not connected, and the write goes on as in any partition.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use mergemesh_crdt::{Pools, SlotKey};
 use mergemesh_types::Hash;
 
 use super::{Phase, Write};
 use crate::{
-    LinkId, Message, compute_team_id,
+    Identity, LinkId, Message, compute_team_id,
     context::Context,
     peers::{Links, MemberFilter},
     wire::{Guard, ReservationMessage, ReservationStatus, Topic},
@@ -25,8 +25,9 @@ use crate::{
 
 pub(super) struct Reservation {
     keys: BTreeSet<Hash>,
-    arbiter_id: Hash,
-    arbiter_region: Arc<str>,
+    arbiter: Identity,
+    /// The member that is the arbiter once the first is marked down.
+    next_arbiter: Option<Identity>,
     /// Whether the write's replicas are prepared.
     is_due: bool,
     /// Whether it must not hold the keys until it is due.
@@ -108,12 +109,22 @@ impl Reservation {
         let members = view.peers.get_membership().iter_live_entries().map(|(_, member)| member);
         let candidates =
             members.filter(|it| it.is_up() && it.wire_version >= 7 && !it.identity.is_ephemeral());
-        let arbiter = (candidates.map(|member| &member.identity))
-            .max_by_key(|it| Hash::hash_parts(&[&key.0, &it.node_id.0]))?;
+        let (mut first, mut second) = (None, None);
+        for identity in candidates.map(|member| &member.identity) {
+            let candidate = Some((Hash::hash_parts(&[&key.0, &identity.node_id.0]), identity));
+            let get_rank = |it: Option<(Hash, &Identity)>| it.map(|(rank, _)| rank);
+            if get_rank(candidate) > get_rank(first) {
+                second = std::mem::replace(&mut first, candidate);
+            } else if get_rank(candidate) < get_rank(first)
+                && get_rank(candidate) > get_rank(second)
+            {
+                second = candidate;
+            }
+        }
         Some(Self {
             keys,
-            arbiter_id: arbiter.node_id,
-            arbiter_region: arbiter.region.clone(),
+            arbiter: first?.1.clone(),
+            next_arbiter: second.map(|(_, identity)| identity.clone()),
             is_due: false,
             has_yielded: false,
             link: None,
@@ -127,21 +138,25 @@ impl Reservation {
     }
 
     fn find_link(&self, view: WriteView) -> Option<LinkId> {
-        if view.peers.get_identity().node_id == self.arbiter_id {
+        if view.peers.get_identity().node_id == self.arbiter.node_id {
             return Some(LinkId::LOCAL);
         }
         let links =
-            view.links.iter().filter(|(_, link)| link.get_peer().node_id == self.arbiter_id);
+            view.links.iter().filter(|(_, link)| link.get_peer().node_id == self.arbiter.node_id);
         // The arbiter knows a request by its link.
         links.map(|(id, _)| *id).max_by_key(|id| Some(*id) == self.link)
+    }
+
+    fn is_arbiter_silent(&self) -> bool {
+        self.unanswered_poll_count > MAX_UNANSWERED_POLL_COUNT
     }
 
     /// Returns whether the write may be validated. An answer to a poll before `min_poll_time` does not count.
     pub fn check_grant(&mut self, now: Duration, view: WriteView, min_poll_time: Duration) -> bool {
         self.is_due = true;
         self.granted_poll >= Some(min_poll_time.max(now.saturating_sub(GRANT_VALIDITY)))
-            || self.unanswered_poll_count > MAX_UNANSWERED_POLL_COUNT
-            || self.arbiter_region != view.peers.get_identity().region
+            || self.is_arbiter_silent() && self.next_arbiter.is_none()
+            || self.arbiter.region != view.peers.get_identity().region
                 && view.peers.is_region_isolated(now)
     }
 
@@ -155,7 +170,7 @@ impl Reservation {
     pub fn poll_dial(&mut self, now: Duration, view: WriteView) -> Option<MemberFilter> {
         (now >= self.next_dial && self.find_link(view).is_none()).then(|| {
             self.next_dial = now + DIAL_INTERVAL;
-            MemberFilter::NodeIds([self.arbiter_id].into())
+            MemberFilter::NodeIds([self.arbiter.node_id].into())
         })
     }
 }
@@ -196,12 +211,23 @@ impl Write {
         }
     }
 
+    fn replace_silent_arbiter(&mut self, context: &mut Context, links: &Links) {
+        let silent = self.reservation.as_mut().filter(|it| it.is_arbiter_silent());
+        let Some(arbiter) = silent.and_then(|it| it.next_arbiter.take()) else { return };
+        self.release_reservation(context, links);
+        if let Some(reservation) = &mut self.reservation {
+            (reservation.arbiter, reservation.unanswered_poll_count) = (arbiter, 0);
+            reservation.next_dial = Duration::ZERO;
+        }
+    }
+
     /// Must follow the poll of the replicas, so that the arbiter is not the first to get the records.
     pub(super) fn poll_arbiter(&mut self, context: &mut Context, view: WriteView) {
         if self.phase == Phase::Committing {
             self.release_reservation(context, view.links);
             self.reservation = None;
         }
+        self.replace_silent_arbiter(context, view.links);
         let Some(reservation) = &mut self.reservation else { return };
         let link = reservation.find_link(view);
         link.into_iter().for_each(|link| context.retain_link(link));

@@ -207,7 +207,7 @@ impl Replica {
 /// What a request has asserted.
 #[derive(Clone, Debug)]
 enum Assertion {
-    Slot(SlotWrite),
+    Slot(SlotOrder, SlotWrite),
     PlainPush(SlotKey, Hash),
     Absence(Hash),
     AbsenceInChannel(Hash),
@@ -229,11 +229,11 @@ fn get_value(write: &SlotWrite) -> Option<Hash> {
 }
 
 impl Model {
-    /// Lists `write`, the equal writes to the same head, and all that have observed one of those.
-    fn list_descendants(&self, write: &SlotWrite) -> BTreeMap<SlotOrder, &SlotWrite> {
+    /// Lists the write with `write_order`, and all that have observed it, directly or through others.
+    fn list_descendants(&self, write_order: &SlotOrder) -> BTreeMap<SlotOrder, &SlotWrite> {
         let mut descendants = BTreeMap::<SlotOrder, _>::new();
         for (order, other) in &self.0 {
-            if other == write || descendants.keys().any(|it| it.id == other.observed_head) {
+            if order == write_order || descendants.keys().any(|it| it.id == other.observed_head) {
                 descendants.insert(*order, other);
             }
         }
@@ -244,9 +244,9 @@ impl Model {
         self.0.iter().rfind(|(_, write)| write.slot == *slot).unwrap()
     }
 
-    fn is_superseded(&self, write: &SlotWrite) -> bool {
-        let (order, head) = self.get_head(&write.slot);
-        head != write && self.list_descendants(write).contains_key(order)
+    fn is_superseded(&self, write_order: &SlotOrder) -> bool {
+        let (order, _) = self.get_head(&self.0[write_order].slot);
+        order != write_order && self.list_descendants(write_order).contains_key(order)
     }
 
     /// Returns whether the replica's version has the value of `write` in its slot. A retraction and an
@@ -260,7 +260,7 @@ impl Model {
 
     fn is_served(&self, replica: &Replica, assertion: &Assertion) -> bool {
         match assertion {
-            Assertion::Slot(write) => self.list_descendants(write).values().any(|other| {
+            Assertion::Slot(order, write) => self.list_descendants(order).values().any(|other| {
                 let weight =
                     replica.served.find_contribution(&write.contribution_id).map(|it| it.weight);
                 Self::has_value(replica, other)
@@ -269,12 +269,12 @@ impl Model {
                         || weight == Some(write.weight))
             }),
             Assertion::PlainPush(slot, id) => {
-                let is_successor = |it: &&SlotWrite| {
+                let is_successor = |(_, it): &(&SlotOrder, &SlotWrite)| {
                     it.slot == *slot || it.slot.team == slot.team && it.contribution_id == *id
                 };
-                let mut successors = self.0.values().filter(is_successor);
+                let mut successors = self.0.iter().filter(is_successor);
                 replica.served.contains_id(id)
-                    || successors.any(|it| {
+                    || successors.any(|(it, _)| {
                         self.list_descendants(it).values().any(|it| Self::has_value(replica, it))
                     })
             }
@@ -294,7 +294,7 @@ impl Model {
 
     /// Returns whether the slot's head, among the writes of all nodes, contradicts the assertion.
     fn is_lost(&self, assertion: &Assertion, replicas: &[Replica]) -> bool {
-        let Assertion::Slot(write) = assertion else { return false };
+        let Assertion::Slot(order, write) = assertion else { return false };
         let head = self.get_head(&write.slot).1;
         let is_emptied = get_value(write).is_none()
             && replicas.iter().any(|it| {
@@ -302,7 +302,7 @@ impl Model {
                 set.is_retracted(&head.contribution_id)
                     || set.get_restriction_sequence(&head.contribution_id) > 0
             });
-        !self.is_superseded(write) && get_value(head) != get_value(write) && !is_emptied
+        !self.is_superseded(order) && get_value(head) != get_value(write) && !is_emptied
     }
 }
 
@@ -437,7 +437,7 @@ impl Fleet {
                         part.writes
                             .into_iter()
                             .filter(|it| it.action != SlotAction::Vacate)
-                            .map(Assertion::Slot),
+                            .map(|it| Assertion::Slot(it.compute_order(&part.write_id), it)),
                     );
                 }
                 Some(Operation::Add(add)) => {
@@ -614,10 +614,10 @@ impl Fleet {
         let outcome = condition.get_outcome(&replica.get_served_pool());
         let is_unserved = |id: &Hash| {
             assertions.iter().any(|assertion| match assertion {
-                Assertion::Slot(write) => {
+                Assertion::Slot(order, write) => {
                     let weight = replica.served.find_contribution(id).map(|it| it.weight);
                     write.contribution_id == *id
-                        && !self.model.is_superseded(write)
+                        && !self.model.is_superseded(order)
                         && (replica.get_served_id(&write.slot) != get_value(write)
                             || weight != get_value(write).map(|_| write.weight))
                 }
