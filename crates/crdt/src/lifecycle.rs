@@ -25,6 +25,8 @@ pub struct Lifecycle {
     deleted_revisions: BTreeSet<u32>,
     /// The earliest restore of the highest revision, which undoes the deletions up to it.
     restore: Option<(u32, Record)>,
+    /// The earliest `RepeatCreation` of the highest sequence.
+    repeated_creation: Option<(u32, Record)>,
     /// Whether a later generation exists, whose creator must have observed a deletion of this one.
     pub(crate) is_superseded: bool,
 }
@@ -77,6 +79,14 @@ impl Lifecycle {
 
     pub(crate) fn apply_restore(&mut self, record: &Record, revision: u32) {
         record.replace_if_prevailing(revision, &mut self.restore);
+    }
+
+    pub(crate) fn apply_repeated_creation(&mut self, record: &Record, sequence: u32) {
+        record.replace_if_prevailing(sequence, &mut self.repeated_creation);
+    }
+
+    pub fn get_repeated_creation(&self) -> Option<&(u32, Record)> {
+        self.repeated_creation.as_ref()
     }
 
     /// Returns whether a purge has left nothing of the pool. A later record may end that.
@@ -133,9 +143,10 @@ impl Lifecycle {
         self.deletions.as_ref().map(|deletions| deletions.revision).max(after_restore).unwrap_or(0)
     }
 
-    /// Returns a hash that every deletion and restore changes.
+    /// Returns a hash that every deletion, restore and repeated creation changes.
     pub fn compute_head(&self) -> Hash {
-        let state = (self.get_revision(), self.get_deletion_time_ms());
+        let sequence = self.repeated_creation.as_ref().map(|(sequence, _)| sequence);
+        let state = (self.get_revision(), self.get_deletion_time_ms(), sequence);
         Hash::hash_bytes(&postcard::to_stdvec(&state).expect("integers are serializable"))
     }
 

@@ -168,6 +168,9 @@ impl Pool {
             Operation::RestorePool { revision, .. } => {
                 self.lifecycle.apply_restore(record, revision)
             }
+            Operation::RepeatCreation { sequence, .. } => {
+                self.lifecycle.apply_repeated_creation(record, sequence)
+            }
             Operation::RestrictResubmission { payload_hash, revision, .. } => {
                 self.contributions.apply_restriction(record, payload_hash, revision)
             }

@@ -112,6 +112,7 @@ fn generate_records() -> impl Strategy<Value = Vec<Record>> {
         2 => (0..2u32, 0..3u32, 0..3u8).prop_map(|(generation, revision, byte)| Operation::SoftDeletePool(Deletion { pool_id: create_definition(generation).compute_pool_id(), revision, observed_prefixes: vec![[byte; 8]] })),
         2 => (0..2u32, 0..2u32).prop_map(|(revision, sequence)| Operation::PurgeObserved(Purge { deletion: Deletion { pool_id: create_definition(0).compute_pool_id(), revision, observed_prefixes: Vec::new() }, sequence })),
         2 => (0..2u32, 0..3u32).prop_map(|(generation, revision)| Operation::RestorePool { pool_id: create_definition(generation).compute_pool_id(), revision }),
+        1 => (0..3u32).prop_map(|sequence| Operation::RepeatCreation { pool_id: create_definition(0).compute_pool_id(), sequence }),
         1 => (0..4u8, 0..3u32).prop_map(|(payload, sequence)| Operation::RestrictActivation { pool_id: create_definition(0).compute_pool_id(), payload_hash: Hash([payload; 32]), sequence }),
         1 => (0..4u8, 0..3u32).prop_map(|(payload, revision)| Operation::RestrictResubmission { pool_id: create_definition(0).compute_pool_id(), payload_hash: Hash([payload; 32]), revision }),
         2 => (0..2u8, 1..3u64, 0..2u8, 0..2u8).prop_map(|(digest, sequence, key, value)| Operation::Annotate(Annotation { pool_id: create_definition(0).compute_pool_id(), set_digest: Hash([digest; 32]), sequence, team: "0".to_owned(), values: [(key.to_string(), value.to_string())].into() })),

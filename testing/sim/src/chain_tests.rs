@@ -451,6 +451,7 @@ fn a_purged_link_of_a_lost_payload_is_repaired() {
         pool_id,
         revision: Some(0),
         purge_count: Some(0),
+        head: None,
     });
     fleet.world.observe_disturbance();
     (0..NODE_COUNT).for_each(|node| fleet.damage_step(node, 1));

@@ -151,6 +151,11 @@ pub enum Operation {
         pool_id: Hash,
         attribution: Option<Attribution>,
     },
+    /// The creation of a pool that exists. It only advances the pool's head. It needs wire version 7.
+    RepeatCreation {
+        pool_id: Hash,
+        sequence: u32,
+    },
 }
 
 impl Operation {
@@ -197,6 +202,7 @@ impl Operation {
             | Self::PurgeObserved(Purge { deletion: Deletion { pool_id, .. }, .. })
             | Self::PurgeObservedCreations(Purge { deletion: Deletion { pool_id, .. }, .. }, _)
             | Self::RestorePool { pool_id, .. }
+            | Self::RepeatCreation { pool_id, .. }
             | Self::RestrictActivation { pool_id, .. }
             | Self::RestrictResubmission { pool_id, .. } => Some(*pool_id),
         }

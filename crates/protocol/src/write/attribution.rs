@@ -60,6 +60,7 @@ pub(super) fn mark_duplicate_records(
                 Operation::WriteSlots(_)
                 | Operation::Pin(_)
                 | Operation::Unpin { .. }
+                | Operation::RepeatCreation { .. }
                 | Operation::SoftDeletePool(_)
                 | Operation::RestorePool { .. },
             ) => true,

@@ -223,7 +223,9 @@ pub enum PoolError {
         "version {set_digest} has retracted contribution {contribution_id}, so it cannot be folded"
     )]
     FoldsRetracted { set_digest: Hash, contribution_id: Hash },
-    #[error("the pool was deleted again since the request's head; nothing was changed")]
+    #[error(
+        "another deletion or creation of the pool has followed the read of the request's head; nothing was changed"
+    )]
     HeadMismatch,
     #[error("the pool is not deleted")]
     NotDeleted,

@@ -19,7 +19,8 @@ const PREFIX_SIZE: usize = 10;
 
 fn iter_lifecycle_records(pool: &Pool) -> impl Iterator<Item = &Record> {
     let creation = pool.get_any_creation().map(|(record, _)| record);
-    creation.into_iter().chain(pool.lifecycle.get_deciding_record())
+    let repetition = pool.lifecycle.get_repeated_creation().map(|(_, record)| record);
+    creation.into_iter().chain(pool.lifecycle.get_deciding_record()).chain(repetition)
 }
 
 /// Lists the stored records from which another node derives the state of `topic`. It omits those of
@@ -145,6 +146,7 @@ impl Guard {
             Operation::CreatePool(definition) => Some(definition),
             Operation::SoftDeletePool(_)
             | Operation::RestorePool { .. }
+            | Operation::RepeatCreation { .. }
             | Operation::PurgeObserved(_)
             | Operation::PurgePool { .. } => {
                 pools.get_pool(&pool_id).and_then(Pool::get_any_creation).map(|(_, it)| it)

@@ -98,7 +98,7 @@ pub enum WriteRequest {
         pool_id: Hash,
         revision: u32,
         /// The `Lifecycle::compute_head` that the client observed, which distinguishes the deletion
-        /// of a deleted pool from a retry.
+        /// of a deleted pool from a retry, and shows a later creation.
         head: Option<Hash>,
     },
     /// `None` purges the pool at any revision.
@@ -108,6 +108,8 @@ pub enum WriteRequest {
         /// How many purges of the revision the client observed, so that a retry does not purge the
         /// writes that an earlier attempt has spared.
         purge_count: Option<u32>,
+        /// As in [`WriteRequest::SoftDeletePool`].
+        head: Option<Hash>,
     },
     RestorePool {
         pool_id: Hash,

@@ -88,6 +88,10 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
             WriteRequest::CreatePool { name, recipe, base, .. },
             Operation::CreatePool(definition),
         ) => (name, recipe, base) == (&definition.name, &definition.recipe, &definition.base),
+        (
+            WriteRequest::CreatePool { .. } | WriteRequest::Fork(_),
+            Operation::RepeatCreation { .. },
+        ) => true,
         (WriteRequest::PurgePool { pool_id, .. }, Operation::PurgeObserved(purge)) => {
             *pool_id == purge.deletion.pool_id
         }
@@ -528,7 +532,7 @@ impl World {
             WriteRequest::SetFiles(ref files) => {
                 Some(Subject::Files { pool_id: files.pool_id, bundle_hash: files.bundle.hash })
             }
-            WriteRequest::PurgePool { pool_id, revision, purge_count } => {
+            WriteRequest::PurgePool { pool_id, revision, purge_count, .. } => {
                 self.observe_deletion_ack(
                     write.attempt.node,
                     (pool_id, revision.unwrap_or(0)),

@@ -61,6 +61,7 @@ impl World {
             pool_id,
             revision: Some(revision),
             purge_count: Some(purge_count),
+            head: None,
         };
         if self.draw_bool(0.2) {
             self.send_with_duplicates(create_purge(purge_count));

@@ -122,7 +122,7 @@ impl Node {
         let KnownPool { pool_id, recipe_hash, generation, .. } = pool;
         let request = if purge {
             let purge_count = purge_count.or(revision.map(|_| 0));
-            WriteRequest::PurgePool { pool_id, revision, purge_count }
+            WriteRequest::PurgePool { pool_id, revision, purge_count, head }
         } else {
             WriteRequest::SoftDeletePool {
                 pool_id,

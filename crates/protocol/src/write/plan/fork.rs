@@ -172,8 +172,8 @@ impl Planner<'_> {
             let (name, generation) = (definition.name.clone(), definition.generation);
             return Err(PoolError::GenerationMismatch { name, generation }.into());
         }
-        let deletion_count = request.ancestry.deletion_count.filter(|_| !plan.is_duplicate);
-        self.check_deletion_count(&definition.name, deletion_count)?;
+        plan =
+            self.apply_deletion_count(plan, &definition.name, request.ancestry.deletion_count)?;
         // Like a rollback's, the slots of a fork appear in one version.
         let write_id = derive_rollback_id(compute_write_id(&("fork", contributions)));
         plan.slots.write_id = (!contributions.is_empty()).then_some(write_id);

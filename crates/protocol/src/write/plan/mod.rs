@@ -102,7 +102,7 @@ impl<'a> Planner<'a> {
         let mut plan = match request {
             WriteRequest::CreatePool { name, recipe, base, deletion_count, base_versions } => {
                 let plan = self.plan_creation(name, recipe, *base)?;
-                self.check_deletion_count(name, deletion_count.filter(|_| !plan.is_duplicate))?;
+                let plan = self.apply_deletion_count(plan, name, *deletion_count)?;
                 self.add_base_ancestry(plan, base_versions)?
             }
             WriteRequest::SetFiles(files) => self.plan_files(files)?,
@@ -116,8 +116,8 @@ impl<'a> Planner<'a> {
             WriteRequest::SoftDeletePool { pool_id, revision, head } => {
                 self.plan_deletion(*pool_id, *revision, *head)?
             }
-            WriteRequest::PurgePool { pool_id, revision, purge_count } => {
-                self.plan_purge(*pool_id, *revision, *purge_count)?
+            WriteRequest::PurgePool { pool_id, revision, purge_count, head } => {
+                self.plan_purge(*pool_id, *revision, *purge_count, *head)?
             }
             WriteRequest::RestorePool {
                 pool_id,

@@ -20,6 +20,12 @@ fn check_revision(pool: &Pool, revision: u32) -> Result<(), PoolError> {
     (revision == current_revision).then_some(()).ok_or(error)
 }
 
+/// The revision of an existing pool does not show a creation that has followed the read of `head`.
+fn check_existing_head(pool: &Pool, head: Option<Hash>) -> Result<(), PoolError> {
+    let is_current = pool.is_deleted() || head.is_none_or(|it| it == pool.lifecycle.compute_head());
+    is_current.then_some(()).ok_or(PoolError::HeadMismatch)
+}
+
 fn check_purge_count(pool: &Pool, purge_count: u32) -> Result<(), PoolError> {
     let current_count = pool.lifecycle.get_purge_count();
     let error = PoolError::PurgeCountMismatch { purge_count, current_count };
@@ -93,17 +99,34 @@ impl Planner<'_> {
         Ok(Plan { records, subject_id, ..Plan::default() })
     }
 
-    /// A delayed attempt of a creation must not create a deleted pool again.
-    pub(super) fn check_deletion_count(
+    /// A delayed attempt of a creation must not create a deleted pool again. Any other creation of an
+    /// existing pool advances its head, so that a delayed deletion fails.
+    pub(super) fn apply_deletion_count(
         &self,
+        mut plan: Plan,
         name: &str,
         deletion_count: Option<u64>,
-    ) -> Result<(), PoolError> {
+    ) -> Result<Plan, PoolError> {
         let current_count = self.pools.count_deletions().get(name).copied().unwrap_or(0);
-        deletion_count.filter(|count| *count != current_count).map_or(Ok(()), |deletion_count| {
-            let name = name.to_owned();
-            Err(PoolError::DeletionCountMismatch { name, deletion_count, current_count })
-        })
+        let pool = self.pools.get_pool(&plan.subject_id).filter(|_| plan.is_duplicate);
+        match (deletion_count.filter(|count| *count != current_count), pool) {
+            (Some(deletion_count), None) => {
+                let name = name.to_owned();
+                return Err(PoolError::DeletionCountMismatch {
+                    name,
+                    deletion_count,
+                    current_count,
+                });
+            }
+            (None, Some(pool)) if self.records.get_fleet_facts().is_finalized(7) => {
+                let last = pool.lifecycle.get_repeated_creation();
+                let sequence = last.map_or(0, |(sequence, _)| sequence.saturating_add(1));
+                let operation = Operation::RepeatCreation { pool_id: plan.subject_id, sequence };
+                plan.records.push(self.create_record(&operation));
+            }
+            _ => {}
+        }
+        Ok(plan)
     }
 
     pub(super) fn plan_deletion(
@@ -114,10 +137,11 @@ impl Planner<'_> {
     ) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
         if pool.lifecycle.is_purged() {
-            return self.plan_purge(pool_id, Some(revision), None);
+            return self.plan_purge(pool_id, Some(revision), None, head);
         }
         let (creation, _) = pool.get_any_creation().ok_or(WriteError::PoolNotFound)?;
         check_revision(pool, revision)?;
+        check_existing_head(pool, head)?;
         // A retry must not observe the writes that have arrived since the deletion.
         let (existing, mut new_records) = (pool.lifecycle.get_deletions(), Vec::new());
         if existing.is_empty() || head == Some(pool.lifecycle.compute_head()) {
@@ -146,6 +170,7 @@ impl Planner<'_> {
         pool_id: Hash,
         revision: Option<u32>,
         purge_count: Option<u32>,
+        head: Option<Hash>,
     ) -> Result<Plan, WriteError> {
         let pool = self.get_writable_pool(&pool_id)?;
         let lifecycle = &pool.lifecycle;
@@ -155,6 +180,7 @@ impl Planner<'_> {
         if let Some(revision) = revision.filter(|_| !lifecycle.is_purged() || is_undone) {
             check_revision(pool, revision)?;
         }
+        check_existing_head(pool, head)?;
         // A retry must not observe the writes that an earlier attempt has spared.
         let is_duplicate = lifecycle.is_purged()
             || purge_count.is_some_and(|count| count < lifecycle.get_purge_count());

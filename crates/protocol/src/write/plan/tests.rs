@@ -104,7 +104,8 @@ fn a_replica_of_a_push_learns_that_the_earlier_pool_of_the_name_was_deleted() {
         let mut node = create_node(&[]);
         let (pool_id, stale_records) = create_pool(&mut node, 0);
         let deletion = WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None };
-        let purge = WriteRequest::PurgePool { pool_id, revision: None, purge_count: None };
+        let purge =
+            WriteRequest::PurgePool { pool_id, revision: None, purge_count: None, head: None };
         commit_write(&mut node, if is_purge { purge } else { deletion });
         let (new_id, _) = create_pool(&mut node, recipe);
         let (_, records) = commit_write(&mut node, create_push(new_id, 0, "vision"));
@@ -202,7 +203,8 @@ fn a_purge_spares_the_base_for_a_creation_that_it_has_not_observed() {
         let fact = mergemesh_crdt::FleetFact::Finalized { wire_version };
         let mut node = create_node(&[&[Record::new(1, &fact.into_operation())]]);
         let (pool_id, creation) = create_pool(&mut node, 0);
-        let purge = WriteRequest::PurgePool { pool_id, revision: None, purge_count: None };
+        let purge =
+            WriteRequest::PurgePool { pool_id, revision: None, purge_count: None, head: None };
         commit_write(&mut node, purge.clone());
         assert!(node.records.get_pools().is_purged(&pool_id));
         let operations = creation.iter().filter_map(Record::decode_operation);
@@ -226,7 +228,7 @@ fn every_write_to_a_pool_with_an_unknown_record_is_refused() {
         create_push(pool_id, 0, "vision"),
         create_retraction(pool_id, id, "admin"),
         WriteRequest::SoftDeletePool { pool_id, revision: 0, head: None },
-        WriteRequest::PurgePool { pool_id, revision: None, purge_count: None },
+        WriteRequest::PurgePool { pool_id, revision: None, purge_count: None, head: None },
     ] {
         assert_eq!(node.plan_write(&request).err(), Some(WriteError::RequiresUpgrade));
     }

@@ -128,7 +128,8 @@ fn a_push_has_only_its_own_payload() {
 fn a_purge_must_list_the_creations_that_its_node_had_stored() {
     let (mut world, _) = create_fleet();
     let pool_id = world.workload.pool_ids[0];
-    let request = WriteRequest::PurgePool { pool_id, revision: None, purge_count: None };
+    let request =
+        WriteRequest::PurgePool { pool_id, revision: None, purge_count: None, head: None };
     let start = world.read_start_state(0, &request);
     let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
     let (purge, prefixes) = (pool.create_purges(pool_id).remove(0), pool.list_unpurged_creations());

@@ -230,7 +230,11 @@ impl Ledger {
             Some(Operation::SetAncestry(it) | Operation::SetTransitiveAncestry(it)) => {
                 self.pools.entry(it.pool_id).or_default().source_ids.insert(it.source_id);
             }
-            Some(Operation::Attributed { .. } | Operation::AttributedDuplicate { .. }) => {}
+            Some(
+                Operation::Attributed { .. }
+                | Operation::AttributedDuplicate { .. }
+                | Operation::RepeatCreation { .. },
+            ) => {}
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.
                 if let Ok((_, _, pool_id)) =

@@ -29,7 +29,12 @@ fn push_payload(node: &mut Node, pool_id: Hash, number: u8, team: &str) -> (Hash
 }
 
 fn create_purge(pool_id: Hash, purge_count: u32) -> WriteRequest {
-    WriteRequest::PurgePool { pool_id, revision: Some(0), purge_count: Some(purge_count) }
+    WriteRequest::PurgePool {
+        pool_id,
+        revision: Some(0),
+        purge_count: Some(purge_count),
+        head: None,
+    }
 }
 
 fn create_restore(pool_id: Hash, purge_count: u32) -> WriteRequest {
@@ -124,7 +129,7 @@ fn a_purge_confirms_no_deletion_that_follows_a_concurrent_restore() {
     let mismatch = PoolError::RevisionMismatch { revision: 1, current_revision: 0 };
     for request in [
         WriteRequest::SoftDeletePool { pool_id, revision: 1, head: None },
-        WriteRequest::PurgePool { pool_id, revision: Some(1), purge_count: Some(0) },
+        WriteRequest::PurgePool { pool_id, revision: Some(1), purge_count: Some(0), head: None },
     ] {
         assert_eq!(node.plan_write(&request).err(), Some(mismatch.clone().into()));
     }

@@ -127,18 +127,23 @@ fn no_delayed_request_undoes_a_deletion_or_a_restore() {
     check_delayed_requests(draw_request, Pool::is_deleted);
 }
 
-/// An open bug: a duplicate creation does not advance the head that a deletion names.
 #[test]
-#[should_panic(expected = "the delayed deletion has undone a duplicate creation")]
 fn no_delayed_deletion_undoes_a_duplicate_creation() {
-    let mut node = create_node(&[]);
-    let (pool_id, _) = create_pool(&mut node, 0);
+    let (mut node, pool_id, _) = create_finalized_node();
+    for _ in 0..2 {
+        let head = Some(get_pool(&node, &pool_id).lifecycle.compute_head());
+        let purge =
+            WriteRequest::PurgePool { pool_id, revision: Some(0), purge_count: Some(0), head };
+        let requests = [create_pool_write(&node, pool_id, true), purge];
+        assert!(requests.iter().all(|request| node.plan_write(request).is_ok()));
+        assert_eq!(create_pool(&mut node, 0).0, pool_id);
+        for request in &requests {
+            assert_eq!(node.plan_write(request).err(), Some(crate::PoolError::HeadMismatch.into()));
+        }
+    }
     let deletion = create_pool_write(&node, pool_id, true);
-    assert_eq!(create_pool(&mut node, 0).0, pool_id);
-    let records = node.plan_write(&deletion).map(|plan| plan.records);
-    node.records.restore_records(&records.unwrap_or_default());
-    let is_deleted = get_pool(&node, &pool_id).is_deleted();
-    assert!(!is_deleted, "the delayed deletion has undone a duplicate creation");
+    commit_write(&mut node, deletion);
+    assert!(get_pool(&node, &pool_id).is_deleted());
 }
 
 #[test]
