@@ -13,13 +13,17 @@ said nothing of another write that it had only prepared. In a larger fleet the t
 
 The arbiter only orders writes. Safety in a partition never depended on it, so it keeps its queue in memory, and a write that gets no answer goes on.
 
-- **When to ask.** From the write's start, the request would overlap the preparation, but a promotion that uploads 4 GB would hold its key for that long. It asks after the preparation, and only the dial overlaps.
+- **When to ask.** At the write's start, so that the round trip overlaps the preparation. A promotion that uploads 4 GB would then hold its key for that long, so a write that is not prepared yields once another one asks.
+- **Slots.** A contribution can have several slots, and two writes that each held one would deadlock. So all slots of a team have one arbiter, which grants a request's keys together.
+  One for the pool would also order rollbacks, but its failure would delay all forty teams. One for each region would not order two regions' writes.
 - **When to release.** With the commit, and with its records, so that the next write need not wait for an fsync or for gossip.
-- **Silence is counted in polls.** A timeout would expire during the entry node's own stall, and let the write skip its reservation.
+- **Silence is counted in polls.** A timeout would expire during the entry node's own stall, and let the write skip its reservation. An answer that is too late for a grant counts as silence, or a slow path to the arbiter would refuse the write.
 
 ## Costs and limits
 
-- One round trip to a random member, which is up to 200 ms between regions, and in a large fleet a dial. Writes of one key commit one after another, at about one in each such round trip.
-- While the arbiter is dead or cut off, and not yet marked down, such a write takes 2 s longer. Two writes can then both succeed, as they can for the moment in which nodes disagree about the members.
-- **Open:** a push, an activation or a deactivation that names only a slot's head takes no reservation. A dial across regions would add up to a second to the main job's small writes. Two that are simultaneous
-  both succeed, and the loser is listed with `conflict`. An arbiter that is always a linked neighbor does not exist; one for each region would cover the writes of one team's site, and is worth a try.
+- Without contention, a write commits after the longer of two times: its preparation, or one round trip to the arbiter, which is up to 200 ms between regions. Without a link, a dial of about three more round trips precedes that one.
+  Under contention it takes one round trip after the preparation, and writes of one key commit at about one in each round trip. Retractions, stagings and pushes without a slot reserve nothing.
+- `mergemesh-sim training` on 16 nodes gave a p50 of 2.9 and 3.7 s for seeds 0 and 1, with and without the reservation of slots. The maximum went from 9.0 and 9.1 s to 8.8 and 10.0 s.
+- While the arbiter is dead or cut off, and not yet marked down, such a write [asks the next member](bugs/promotions-pass-expect-beside-failed-node.md) after 2 s, and goes on alone after 4 s. Two writes can then both succeed, as they can for the moment in which nodes disagree about the members.
+- The retry of a write whose entry node has crashed waits up to 4 s for that node's grant to expire.
+- A write to a contribution that several teams have reserves one team's slots. A write of another team is concurrent with it, as is a rollback or a team's removal with a push.

@@ -23,7 +23,7 @@ The head of a pin's name covers the revision and the state of each of its digest
 With another head, a request is a duplicate if the state is what it asks for, and else a conflict. Every record keeps its meaning, and across a partition the side that keeps data wins.
 3e43869e refuses unknown parameters, so nodes list heads only in a finalized fleet.
 
-A duplicate `pool create` raises no revision, so a delayed deletion still follows it. `pool restore` undoes that.
+A duplicate `pool create` stores [a `RepeatCreation`](bugs/delayed-deletion-undoes-duplicate-creation.md), whose sequence is part of the head.
 
 ## Concurrent repetitions
 

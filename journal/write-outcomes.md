@@ -19,7 +19,7 @@ Seven bugs had two causes. A wait compared some state with what it expected, by 
 The last option assumes that the node has the concurrent writes of that `major`. A wait for one node therefore synchronizes first, and in a wait for the fleet their holders answer too.
 The chain's links are in each contribution's derived history, so no stored format changes.
 
-Two writes that make the same change to the same head count as one, like the pushes of a run's ranks. A push without a slot is the first write of its implicit slot.
+Two writes that make the same change to the same head are served together, but [only the observed one is superseded](bugs/wait-succeeds-after-equal-write-is-undone.md). A push without a slot is the first write of its implicit slot.
 The records don't show whether a push of the same tensors to a named slot has observed it, so that counts as a descendant.
 
 The first id of such a push named its record. It failed on real nodes, since attribution changes a record's id after the plan.
@@ -44,8 +44,8 @@ It found four bugs in the first version of the outcome:
 
 ## Writes that change nothing
 
-A push or an activation stores its ordinary write. A request without `head` and `request_id` still stores none, since it may be a retry, which a policy must not refuse.
-Neither does a repeated push without a slot, which never selects a known contribution.
+A push or an activation stores its ordinary write. An activation without `head` and `request_id` may be a retry, so it stores none if the policy would refuse it.
+A repeated push without those, or without a slot, stores none. It never selects a known contribution, so it has the same result before and after a delayed removal.
 
 A rollback asserts every slot.
 
@@ -64,6 +64,6 @@ The cost is a `conflict` for each guarded write that runs during a rollback of i
 **That push should fail the rollback's wait** (`a_rollback_is_lost_after_a_concurrent_push_to_any_slot`). A slot write names only its slot's head, so the push has the same record before and after the rollback.
 Comparing the version with the rollback's target would fail the wait for every later push, and timestamps would let clocks decide. A fix needs a record kind in which each slot write also names the rollback head.
 
-**A delayed removal undoes an unchanged activation without `head` and `request_id`** (`a_delayed_removal_undoes_no_unchanged_activation_without_a_guard`). Only HTTP clients send one.
-Storing a write for each would make every retry a new write, which a policy could refuse after the first attempt has succeeded.
-A repeated push has no such bug: it does not take its slot back, so it has the same result before and after the removal. Two tests beside that one show it.
+That alone is not enough, since the writes before the rollback name the older head too. The wait must also know which of those the rollback has observed. The `write_id` has a free word for their count, and a node
+with a higher count would report the loss. That needs a counter for each rollback head in the snapshot, and must skip duplicates and second attempts. It would also fail the wait on a healthy fleet whenever a push to any slot
+commits during the rollback. It was designed, but not built.

@@ -9,3 +9,6 @@
 
 The history checker accepted no `conflict` for a rollback, so `slots-random-mix` failed under its heavy load. It now accepts one beside another rollback that the request may not have observed.
 `a_rollback_gives_a_conflict_only_beside_a_concurrent_rollback` shows that it rejects any other.
+
+An HTTP activation without `head` and `request_id` at first still stored nothing, lest a policy refuse its retry. It now writes too, and only confirms the slot's head if the policy forbids the write.
+The tests are `a_delayed_removal_undoes_no_unchanged_activation_without_a_guard` and `a_policy_does_not_refuse_the_retry_of_an_activation_without_a_guard`.
