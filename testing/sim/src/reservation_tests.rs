@@ -54,6 +54,15 @@ fn create_push(pool_id: Hash, number: usize, target: SlotTarget) -> WriteRequest
     })
 }
 
+/// Returns a push with a `request_id`, which reserves its slot.
+fn create_identified_push(pool_id: Hash, number: usize, slot_name: &str) -> WriteRequest {
+    let mut request = create_push(pool_id, number, SlotTarget::Named(slot_name.to_owned()));
+    if let WriteRequest::SlotPush(push) = &mut request {
+        push.guard.request_id = Some(create_blob(number).hash);
+    }
+    request
+}
+
 impl World {
     /// Ignores violations, since the oracle does not model the revision that a pin with a `head` writes.
     fn run_without_oracle(&mut self, duration: Duration) {
@@ -178,7 +187,7 @@ fn one_of_a_simultaneous_unpin_and_repeated_pin_succeeds() {
 #[test]
 fn a_slot_push_does_not_wait_for_the_transfer_of_an_earlier_one() {
     let (mut world, pool_id) = start_fleet(0);
-    let create_request = |number| create_push(pool_id, number, SlotTarget::Named("run".to_owned()));
+    let create_request = |number| create_identified_push(pool_id, number, "run");
     let mut slow_request = create_request(1);
     if let WriteRequest::SlotPush(push) = &mut slow_request {
         push.payload.size = 40_000_000;
@@ -215,5 +224,25 @@ fn one_of_two_simultaneous_slot_pushes_succeeds_while_their_arbiter_is_cut_off()
         }
         world.run_for(WRITE_TIME).unwrap();
         assert_eq!(world.report.ack_count - previous_count, 20);
+    }
+}
+
+/// An open bug: a push without `head` and `request_id` takes no reservation.
+#[test]
+#[should_panic(expected = "a repetition has displaced a push")]
+fn no_repetition_displaces_a_simultaneous_push_without_a_guard() {
+    let (mut world, pool_id) = start_fleet(0);
+    for trial in 0..50 {
+        let (name, current, next) = (format!("run{trial}"), 2 * trial, 2 * trial + 1);
+        let create_request = |number| create_push(pool_id, number, SlotTarget::Named(name.clone()));
+        assert_eq!(world.send_simultaneously(&[7], |_| create_request(current)), 1);
+        world.send_request(0, create_identified_push(pool_id, current, &name), 0);
+        world.run_for(Duration::from_millis(20 * trial as u64)).unwrap();
+        world.send_simultaneously(&[59], |_| create_request(next));
+        let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+        let status =
+            pool.contributions.get_status(&derive_contribution_id(&create_blob(next).hash, 0));
+        let is_lost = status == Some(mergemesh_crdt::Status::Inactive { is_conflict: true });
+        assert!(!is_lost, "a repetition has displaced a push in trial {trial}");
     }
 }

@@ -271,7 +271,16 @@ impl World {
             let message = format!("node{node} created {record:?} without a pending write");
             return self.report_violation(Check::RefusedWriteInvisible, message);
         }
-        if let Some(operation) = operation {
+        if let Some(Operation::RepeatCreation { pool_id, .. }) = operation {
+            // A duplicate fork copies nothing, so the checks of its source do not apply.
+            let is_created = self.hosts[node].process.as_ref().is_none_or(|process| {
+                process.observation.ledger.get_definition(&pool_id).is_some()
+            });
+            if !is_created {
+                let message = format!("node{node} created {record:?} for a pool that it lacks");
+                self.report_violation(Check::CorrectResponse, message);
+            }
+        } else if let Some(operation) = operation {
             self.check_new_operation(node, &origins, &operation);
             self.check_guard(node, &origins, &operation);
             self.check_prerequisites(node, &origins, record);

@@ -18,7 +18,7 @@ use crate::{
     wire::{Guard, ReservationMessage, ReservationStatus, Topic},
     write::{
         WriteView,
-        request::{SlotPush, SlotTarget, WriteRequest},
+        request::{SlotGuard, SlotPush, SlotTarget, WriteRequest},
         tuning::{DIAL_INTERVAL, GRANT_VALIDITY, MAX_UNANSWERED_POLL_COUNT, POLL_INTERVAL},
     },
 };
@@ -85,6 +85,11 @@ fn compute_keys(
         WriteRequest::Unpin { name, .. } => Topic::VersionName(name.clone()),
         WriteRequest::Promote(promotion) => Topic::VersionName(promotion.name.clone()),
         WriteRequest::Annotate(annotation) => Topic::Annotations(annotation.set_digest),
+        WriteRequest::SlotPush(SlotPush { target: SlotTarget::Named(_), guard, .. })
+            if *guard == SlotGuard::default() =>
+        {
+            return None;
+        }
         WriteRequest::SlotPush(SlotPush {
             target: SlotTarget::Named(_) | SlotTarget::Replaces(_),
             is_staged: false,
