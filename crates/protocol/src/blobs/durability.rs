@@ -9,7 +9,10 @@ use mergemesh_types::{BlobFile, PayloadId};
 
 use super::{
     Blobs, Durability, HeldBlob,
-    tuning::{MAX_BACKGROUND_SYNCS, MAX_SYNC_OFFSET_MS, MAX_SYNC_POSTPONEMENT, SYNC_DELAY},
+    tuning::{
+        MAX_BACKGROUND_SYNCS, MAX_BATCHED_BLOB_SIZE, MAX_BATCHED_SYNCS, MAX_SYNC_OFFSET_MS,
+        MAX_SYNC_POSTPONEMENT, MIN_BATCHED_BACKLOG, SYNC_DELAY,
+    },
 };
 use crate::{Effect, context::Context};
 
@@ -134,6 +137,15 @@ impl Blobs {
         self.syncs.pending.iter_mut().for_each(|(due, _)| *due = Duration::ZERO);
     }
 
+    /// Returns how many fsyncs may be in progress once the next one has started.
+    fn get_sync_limit(&self, is_urgent: bool) -> usize {
+        let next_file = self.syncs.pending.front().and_then(|(_, id)| self.get_file(id));
+        let is_batched = is_urgent
+            && self.syncs.pending.len() > MIN_BATCHED_BACKLOG
+            && next_file.is_some_and(|file| file.blob.size <= MAX_BATCHED_BLOB_SIZE);
+        if is_batched { MAX_BATCHED_SYNCS } else { MAX_BACKGROUND_SYNCS }
+    }
+
     /// Starts the fsyncs that are due, or with `is_urgent` also later ones. While the node
     /// `is_receiving` payloads, they would compete with those for the core and with replicas for the disk.
     pub fn start_background_syncs(
@@ -145,7 +157,7 @@ impl Blobs {
         let postponement = MAX_SYNC_POSTPONEMENT * u32::from(is_receiving);
         let horizon =
             if is_urgent { Duration::MAX } else { context.now.saturating_sub(postponement) };
-        while self.syncs.syncing_file_ids.len() < MAX_BACKGROUND_SYNCS
+        while self.syncs.syncing_file_ids.len() < self.get_sync_limit(is_urgent)
             && let Some((_, payload_id)) =
                 self.syncs.pending.pop_front_if(|(due, _)| *due <= horizon)
         {

@@ -109,3 +109,24 @@ fn recovery_ends_when_each_referenced_blob_is_durable_or_unavailable() {
     blobs.hold_file(context, base, true);
     assert!(!blobs.is_recovering());
 }
+
+#[test]
+fn a_recovery_fsyncs_a_backlog_of_tiny_blobs_in_batches() {
+    use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob};
+
+    use super::tuning::{MAX_BATCHED_SYNCS, MIN_BATCHED_BACKLOG};
+
+    for (size, expected_count) in [(2048, MAX_BATCHED_SYNCS), (1 << 20, MAX_BACKGROUND_SYNCS)] {
+        let (context, mut blobs) = (&mut create_context(), create_blobs());
+        for file_id in 0..2 * MIN_BATCHED_BACKLOG as u64 {
+            let blob = StoredBlob::for_payload(BlobRef {
+                hash: Hash::hash_bytes(&file_id.to_le_bytes()),
+                size,
+            });
+            blobs.hold_file(context, BlobFile { blob, file_id }, false);
+        }
+        take_effects(context);
+        blobs.start_background_syncs(context, true, false);
+        assert_eq!(take_effects(context).len(), expected_count);
+    }
+}

@@ -12,6 +12,12 @@ pub const MAX_SYNC_OFFSET_MS: u64 = 4000;
 pub const MAX_SYNC_POSTPONEMENT: Duration = Duration::from_secs(10);
 /// The file system can batch this many, and a write's fsync does not queue behind more.
 pub const MAX_BACKGROUND_SYNCS: usize = 4;
+/// The limit for tiny blobs while a recovery waits for more than [`MIN_BATCHED_BACKLOG`] fsyncs.
+pub const MAX_BATCHED_SYNCS: usize = 256;
+/// A shorter backlog takes at most a few seconds with [`MAX_BACKGROUND_SYNCS`].
+pub const MIN_BATCHED_BACKLOG: usize = 1024;
+/// A driver packs blobs of up to this size into one file, so one fsync covers all that are waiting.
+pub const MAX_BATCHED_BLOB_SIZE: u64 = 4000;
 /// A blob without a record at the start is kept this long, in case its record is recovered.
 pub const ORPHAN_RETENTION: Duration = Duration::from_secs(60);
 
