@@ -12,6 +12,7 @@ use crate::{MergeFailure, MergeOutput};
 pub(super) struct Jobs {
     running: Option<RunningJob>,
     has_started: bool,
+    last_start_time: Duration,
     /// Whether a job is due even if the set is unchanged.
     must_merge: bool,
     must_rebuild: bool,
@@ -50,6 +51,11 @@ pub(super) struct EndedJob {
 impl Jobs {
     pub fn has_started(&self) -> bool {
         self.has_started
+    }
+
+    /// Returns whether a job has started within `interval` before `now`.
+    pub fn has_started_within(&self, now: Duration, interval: Duration) -> bool {
+        self.has_started && now < self.last_start_time + interval
     }
 
     pub fn is_running(&self) -> bool {
@@ -136,6 +142,7 @@ impl Jobs {
 
     /// Returns whether the job is a rebuild.
     pub fn start_job(&mut self, now: Duration) -> bool {
+        self.last_start_time = now;
         let is_rebuild = std::mem::take(&mut self.must_rebuild);
         (self.must_merge, self.has_started, self.is_deferring) = (false, true, false);
         self.running = Some(RunningJob {

@@ -110,3 +110,6 @@ pub const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(10);
 pub const MIN_REBUILD_INTERVAL: Duration = Duration::from_secs(5);
 /// A machine that keeps miscomputing spends little time on rebuilds, and still recovers.
 pub const MAX_REBUILD_INTERVAL: Duration = Duration::from_secs(300);
+/// A job and its publication visit each unsettled slot. So for each full page of those, jobs start this much
+/// further apart, unless a retraction waits. A backlog of 50,000 gives about 1 s.
+pub const JOB_INTERVAL_PER_PAGE: Duration = Duration::from_millis(40);

@@ -1,6 +1,6 @@
 //! Decides when a publisher's next job starts, and which ready writes it has.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use mergemesh_crdt::Pool;
 
@@ -12,12 +12,13 @@ use crate::{
         cuts::{CellView, MemberState},
         slots::PoolView,
         tuning::{
-            MAX_ADDITIONS_WITH_RETRACTION, MAX_REPORTED_WRITE_COUNT, RECEPTION_WINDOW,
-            TIMEOUT_CHECK_INTERVAL,
+            JOB_INTERVAL_PER_PAGE, MAX_ADDITIONS_WITH_RETRACTION, MAX_REPORTED_WRITE_COUNT,
+            RECEPTION_WINDOW, TIMEOUT_CHECK_INTERVAL,
         },
         write_groups::{DeferredWrites, list_write_groups},
     },
     records::Gossip,
+    rotation::MONITORED_PAGE_LENGTH,
 };
 
 fn is_receiving(view: PoolView) -> bool {
@@ -88,6 +89,7 @@ impl Publisher {
         let (pool_id, now) = (self.pool_id, context.now);
         if !self.jobs.is_due(now, self.ready.has_changes())
             || self.is_blocked()
+            || self.is_paced_by_backlog(now)
             // The result would be discarded. A stored removal starts a job even so, since only a
             // discarded job shows that the node is outpaced.
             || !self.ready.has_removal() && self.has_unstored_retraction(view.set, gossip)
@@ -127,6 +129,12 @@ impl Publisher {
             discarded_time: self.jobs.get_unpublished_time().max(overdue_time),
         }));
         true
+    }
+
+    fn is_paced_by_backlog(&self, now: Duration) -> bool {
+        let page_count = self.slots.count_unsettled_slots() / MONITORED_PAGE_LENGTH;
+        self.retraction_time.is_none()
+            && self.jobs.has_started_within(now, JOB_INTERVAL_PER_PAGE * page_count as u32)
     }
 
     /// A job that answers a divergence has every ready write.

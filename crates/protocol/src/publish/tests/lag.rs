@@ -1,7 +1,11 @@
 //! The lag is the age of the oldest stored write that the version does not reflect.
 
-use super::Node;
-use crate::test_support::advance_time;
+use mergemesh_types::Hash;
+
+use super::{Node, OUTPUT};
+use crate::test_support::{
+    advance_time, create_add_record, create_payload, create_retraction_record,
+};
 
 #[test]
 fn a_push_counts_until_it_or_a_later_one_of_its_slot_is_published() {
@@ -17,4 +21,23 @@ fn a_push_counts_until_it_or_a_later_one_of_its_slot_is_published() {
         assert_eq!(node.publish_version(), Some(vec![number]));
         assert_eq!(get_lag(&node), expected_lag);
     }
+}
+
+#[test]
+fn a_long_backlog_spaces_the_jobs_of_pushes_but_not_that_of_a_retraction() {
+    use crate::{publish::tuning::JOB_INTERVAL_PER_PAGE, rotation::MONITORED_PAGE_LENGTH};
+
+    let mut node = Node::new(&[1]);
+    for number in 0..2 * MONITORED_PAGE_LENGTH {
+        let payload =
+            mergemesh_types::BlobRef { hash: Hash::hash_bytes(&number.to_le_bytes()), size: 1 };
+        node.apply_record(&create_add_record(node.pool_id, payload));
+    }
+    node.push_payload(2);
+    assert_eq!(node.start_merge(), None);
+    node.context.now += 2 * JOB_INTERVAL_PER_PAGE;
+    assert_eq!(node.start_merge(), Some(vec![1, 2]));
+    assert!(node.finish_merge(Ok(OUTPUT)));
+    node.apply_record(&create_retraction_record(node.pool_id, create_payload(1)));
+    assert_eq!(node.start_merge(), Some(vec![2]));
 }
