@@ -14,7 +14,7 @@ use super::{
     announcer::Announcer,
     state::{FileOrigin, Phase},
     table::{TransferQueue, TransferTable},
-    tuning::{MAX_RETRY_DELAY, MAX_SEARCHED_BLOBS, STALL_TIMEOUT},
+    tuning::{ABSENT_RETRY_DELAY, MAX_RETRY_DELAY, MAX_SEARCHED_BLOBS, STALL_TIMEOUT},
 };
 use crate::context::Context;
 
@@ -76,7 +76,10 @@ impl Search {
         }));
         let selected = &missing[..missing.len().min(MAX_SEARCHED_BLOBS)];
         let Some(last) = selected.last() else { return false };
-        *self = Self { next_round: now + MAX_RETRY_DELAY, cursor: Some(last.get_payload_id()) };
+        let are_absent = missing.len() == selected.len()
+            && missing.iter().all(|transfer| transfer.supply.search.absence_time.is_some());
+        let interval = if are_absent { ABSENT_RETRY_DELAY } else { MAX_RETRY_DELAY };
+        *self = Self { next_round: now + interval, cursor: Some(last.get_payload_id()) };
         selected.iter().for_each(|transfer| announcer.queue_want(transfer.get_payload_id()));
         // A new link costs a `Want` of every blob, so on average one opens in each full rotation.
         missing.iter().any(|transfer| !transfer.are_missing_chunks_announced())

@@ -286,6 +286,28 @@ fn long_missing_blobs_take_turns_and_a_new_peer_is_asked_about_all() {
 }
 
 #[test]
+fn blobs_without_any_holder_are_requested_at_half_the_rate() {
+    for (absent_count, expected_count) in [(1, 4), (2, 2)] {
+        let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
+        let (mut transfers, view) = (Transfers::default(), create_view(&peers, &blobs));
+        (0..2).for_each(|number| transfers.fetch_blob(context, view, create_payload(number)));
+        transfers.schedule_transfers(context, view, |_| false);
+        take_effects(context);
+        context.now = 2 * UNAVAILABLE_TIMEOUT;
+        for number in 0..absent_count {
+            transfers.report_absence(context.now, &create_payload(number).get_payload_id());
+        }
+        for _ in 0..4 * MAX_RETRY_DELAY.as_secs() {
+            transfers.retry_idle_transfers(context);
+            transfers.schedule_transfers(context, view, |_| false);
+            advance_time(context, 1000);
+        }
+        let messages = take_messages(context).into_iter();
+        assert_eq!(messages.filter(|it| matches!(it.1, Message::Want(_))).count(), expected_count);
+    }
+}
+
+#[test]
 fn peers_learn_at_once_which_chunks_a_damaged_file_has_lost() {
     let (context, peers, blobs) = (&mut create_context(), create_peers(&[1]), create_blobs());
     let (mut transfers, file) = (Transfers::default(), create_file(1, 1));

@@ -8,6 +8,9 @@ use std::time::Duration;
 pub const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds how long a blob that a neighbor has regained stays missing.
 pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
+/// Replaces that delay once a complete search has found no holder of any missing blob. Every neighbor answers
+/// each request with its partial copies. A lost announcement is still repaired within the 60 s to converge.
+pub const ABSENT_RETRY_DELAY: Duration = Duration::from_secs(32);
 /// How many long-missing blobs a node asks about in each [`MAX_RETRY_DELAY`]. With the answers,
 /// which describe each encoded form, that costs at most about 60 B/s on each link.
 pub const MAX_SEARCHED_BLOBS: usize = 6;

@@ -22,6 +22,8 @@ use crate::{
 
 pub(in crate::publish) struct MemberState<F> {
     pub is_merging: bool,
+    /// Whether the member can start no job, whichever cut it hears.
+    pub is_blocked: bool,
     /// Returns [`CutReport::is_receiving`]. It visits every transfer.
     pub is_receiving: F,
 }
@@ -83,6 +85,7 @@ pub(in crate::publish) struct Follower {
 
     last_report: CutReport,
     has_changed: bool,
+    was_blocked: bool,
     next_report_time: Duration,
     /// The candidates at the last report. The first that is no suspect is the proposer.
     ranking: Vec<Arc<str>>,
@@ -321,7 +324,8 @@ impl Follower {
         }
     }
 
-    /// Returns a report after each change, and at an interval while the member has work.
+    /// Returns a report after each change, and at an interval while the member has work. A blocked member
+    /// reports no write, or the proposer would count it as busy with their cut for as long as it is blocked.
     pub(super) fn poll_report(
         &mut self,
         now: Duration,
@@ -330,7 +334,8 @@ impl Follower {
         let is_merging = state.is_merging && self.is_sharing();
         let has_timed_out = self.unanswered_time.is_some_and(|time| now >= time + PROPOSER_TIMEOUT);
         let is_due = self.is_reporting() && (now >= self.next_report_time || has_timed_out);
-        let has_changed = std::mem::take(&mut self.has_changed);
+        let was_blocked = std::mem::replace(&mut self.was_blocked, state.is_blocked);
+        let has_changed = std::mem::take(&mut self.has_changed) || was_blocked != state.is_blocked;
         if !is_due && !has_changed && is_merging == self.last_report.is_merging {
             return None;
         }
@@ -338,13 +343,12 @@ impl Follower {
             self.suspects.extend(self.get_proposer().cloned());
             self.unanswered_time = None;
         }
-        let mut report = CutReport {
-            ready_keys: self.groups.iter().flat_map(|group| &group.keys).copied().collect(),
-            pending_keys: self.pending_keys.clone(),
-            proposed_keys: self.proposed_keys.clone(),
-            is_merging,
-            ..CutReport::default()
-        };
+        let mut report = CutReport { is_merging, ..CutReport::default() };
+        if !state.is_blocked {
+            report.ready_keys = self.groups.iter().flat_map(|group| &group.keys).copied().collect();
+            report.pending_keys = self.pending_keys.clone();
+            report.proposed_keys = self.proposed_keys.clone();
+        }
         if !report.is_empty() {
             let min_merge_time = self.merge_times.iter().min().copied().unwrap_or_default();
             report.min_merge_ms = min_merge_time.as_millis().try_into().unwrap_or(u32::MAX);

@@ -250,8 +250,10 @@ impl Follower {
 
     /// Returns the recipients of the report that is due.
     fn send_report(&mut self, now: Duration) -> String {
-        let report =
-            self.poll_report(now, MemberState { is_merging: false, is_receiving: || false });
+        let report = self.poll_report(
+            now,
+            MemberState { is_merging: false, is_blocked: false, is_receiving: || false },
+        );
         let ranking = ["a", "b", "c"].map(Arc::from).into();
         report.map(|_| self.select_recipients(now, ranking).concat()).unwrap_or_default()
     }

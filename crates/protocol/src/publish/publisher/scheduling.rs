@@ -230,8 +230,8 @@ impl Publisher {
     }
 
     fn send_cut_messages(&mut self, context: &mut Context, view: PoolView, cell: &mut CellView) {
-        let is_merging = self.jobs.is_running();
-        let state = MemberState { is_merging, is_receiving: || is_receiving(view) };
+        let (is_merging, is_blocked) = (self.jobs.is_running(), self.is_blocked());
+        let state = MemberState { is_merging, is_blocked, is_receiving: || is_receiving(view) };
         self.cuts.send_messages(context, self.pool_id, cell, state);
     }
 }
