@@ -365,6 +365,24 @@ fn the_oracle_reports_a_sent_retracted_link_that_no_file_needs() {
     assert_eq!(fleet.world.advance_time(STEP).unwrap_err().check, Check::RetractedLinkWithheld);
 }
 
+/// A known issue: `journal/bugs/retracted-link-reaches-uninformed-peer.md`.
+#[test]
+#[should_panic(expected = "has received the retracted link")]
+fn a_peer_without_the_retraction_and_the_dependent_gets_no_retracted_link() {
+    let mut fleet = Fleet::start_with_chain(0, 1);
+    fleet.world.observe_disturbance();
+    fleet.world.scenario.defect = Some(Defect::FailRebases);
+    fleet.world.faults.uninformed_node = Some(5);
+    fleet.replace_slot();
+    fleet.retract_step(0);
+    fleet.run_for(30);
+    assert_eq!((fleet.list_stored_steps(5), fleet.get_served_step(5)), (vec![0], Some(0)));
+    fleet.damage_step(5, 0);
+    fleet.run_for(30);
+    let has_link = fleet.world.hosts[5].disk.has_intact_copy(fleet.pushes[0].payload.hash);
+    assert!(!has_link, "node 5 has received the retracted link");
+}
+
 #[test]
 fn the_oracle_reports_a_removed_link_whose_damaged_dependent_is_removed() {
     let mut fleet = Fleet::start_with_chain(0, 3);

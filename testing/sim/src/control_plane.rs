@@ -191,6 +191,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_first_member_of_a_region_has_many_links_only_until_the_others_have_joined() {
+        let (mut world, node) = (World::new(Scenario::create_scale_test(0, 176), None), 3);
+        let (late_nodes, first_nodes): (Vec<_>, Vec<_>) = world.list_nodes().partition(|other| {
+            *other != node && world.network.get_region(*other) == world.network.get_region(node)
+        });
+        for (nodes, expected_counts) in [(first_nodes, 132..176), (late_nodes, 1..32)] {
+            nodes.into_iter().for_each(|node| world.start_process(node));
+            world.run_for(Duration::from_secs(25)).unwrap();
+            let link_count = world.get_process(node).unwrap().links.len();
+            assert!(expected_counts.contains(&link_count), "{link_count}");
+        }
+        // The defect of a node that has kept those links.
+        for other in 4..24 {
+            let links = std::mem::take(&mut world.get_process(other).unwrap().links);
+            world.get_process(node).unwrap().links.extend(links);
+        }
+        world.check_progress();
+        assert_eq!(world.violation.unwrap().check, Check::BoundedLinks);
+    }
+
+    #[test]
     fn replicas_span_regions_after_every_remote_neighbor_falls_silent() {
         const WRITE_COUNT: u64 = 20;
         let mut world = World::new(Scenario::create_scale_test(0, 100), None);

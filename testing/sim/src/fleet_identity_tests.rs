@@ -444,3 +444,42 @@ fn a_starting_group_dials_every_seed_before_its_first_write() {
         assert_eq!(world.list_pool_counts(), [2; 6], "seed {seed}");
     }
 }
+
+#[test]
+fn two_fleets_with_two_node_ids_each_are_united_after_the_operator_has_added_a_node() {
+    let mut world = World::start_with_wiped_group(0);
+    world.create_pool_at(5);
+    world.run_for(2 * PHASE_DURATION).unwrap();
+    for (source, node) in [(0, 2), (0, 3), (1, 4), (5, 7), (6, 8)] {
+        world.stop_process(node, false);
+        let disk = world.hosts[source].disk.clone();
+        world.damage_disk(node, |world| world.hosts[node].disk = disk);
+        world.start_process(node);
+    }
+    world.run_for(PHASE_DURATION).unwrap();
+    assert!(!world.has_fleet_quorum(0) && !world.has_fleet_quorum(5));
+    world.unite_into_one_fleet(2);
+}
+
+#[test]
+fn a_founder_need_not_know_a_fleet_that_a_listed_node_has_adopted_behind_a_partition() {
+    let mut world = World::start_with_wiped_group(0);
+    world.network.partitions.clear();
+    let sides = world.list_nodes().map(|node| Some(usize::from(node > 5)));
+    world.partition_nodes(sides.collect(), false, 2 * PHASE_DURATION);
+    world.run_for(PHASE_DURATION).unwrap();
+    assert!(world.get_core(5).get_fleet_id().is_some() && world.must_know_node(6, 5));
+    world.create_pool_at(6);
+    world.run_for(2 * PHASE_DURATION).unwrap();
+    assert!(world.are_in_separate_fleets(6, 5));
+    world.unite_into_one_fleet(2);
+}
+
+#[test]
+fn a_founder_must_know_a_listed_node_that_had_its_fleet_before_the_partition() {
+    let mut world = World::start_groups(0, [4..6, 4..6]);
+    world.create_pool_everywhere("first").unwrap();
+    world.partition_groups(PHASE_DURATION);
+    world.run_for(Duration::from_secs(1)).unwrap();
+    assert!(world.must_know_fleet(6, 0));
+}

@@ -327,3 +327,25 @@ fn a_failed_save_of_the_members_is_repeated() {
     world.run_for(Duration::from_secs(10)).unwrap();
     assert_eq!(world.hosts[0].disk.members.len(), 7);
 }
+
+#[test]
+fn a_member_that_a_clone_replaces_during_an_upgrade_is_marked_down_by_both_releases() {
+    let mut world = World::new(Scenario::create_scale_test(0, 7), None);
+    world.install_previous_release();
+    world.list_nodes().for_each(|node| world.start_process(node));
+    wait_until_ready(&mut world);
+    world.create_pool_everywhere("first").unwrap();
+    for _ in 0..5 {
+        world.replace_release(false);
+        world.run_for(Duration::from_secs(10)).unwrap();
+    }
+    let (replaced_id, disk) = (world.hosts[4].disk.node_id, world.hosts[3].disk.clone());
+    world.stop_process(4, false);
+    world.damage_disk(4, |world| world.hosts[4].disk = disk);
+    world.start_process(4);
+    world.run_for(Duration::from_secs(20)).unwrap();
+    for (node, process) in world.iter_processes() {
+        let mut members = process.core.iter_members();
+        assert!(!members.any(|(it, is_live)| is_live && it.node_id == replaced_id), "node{node}");
+    }
+}

@@ -433,9 +433,7 @@ fn the_failing_seeds_of_961fa7e8_keep_every_promise() {
     });
 }
 
-/// A known issue: `journal/bugs/failing-seeds-of-71e0dba1.md`.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_miscomputing_node_publishes_amid_partitions() {
     let seed = 942_000_613;
     let mut scenario = Scenario::generate_from_seed(seed);

@@ -2,7 +2,7 @@
 
 use mergemesh_crdt::{ChannelSet, ChannelVersion, Promotion};
 use mergemesh_protocol::{PromoteRequest, WriteAck};
-use mergemesh_types::Hash;
+use mergemesh_types::{Hash, PayloadId};
 
 use super::{
     Ledger, Observation, Oracle,
@@ -64,6 +64,16 @@ impl Observation {
     pub(super) fn is_earlier_move(&self, head: &Promotion, entry: &ChannelVersion) -> bool {
         let last_sequence = self.channel_sequences.get(&(head.pool_id, hash_name(&head.name)));
         *entry != head.current && Some(&entry.sequence) < last_sequence
+    }
+
+    /// Returns the newest version of `head` whose files are held, and that is no earlier move.
+    pub(super) fn find_held_version(
+        &self,
+        head: &Promotion,
+        is_held: impl Fn(Hash) -> bool,
+    ) -> Option<ChannelVersion> {
+        let mut entries = head.iter_versions().filter(|entry| !self.is_earlier_move(head, entry));
+        entries.find(|entry| entry.version.get_blobs().iter().all(|it| is_held(it.hash))).copied()
     }
 }
 
@@ -134,6 +144,22 @@ impl World {
         }
     }
 
+    /// Until a pool's deletion, the readers of a channel without a served version get the current one.
+    /// `check_channels` misses that move if the deletion follows before its next call.
+    pub(super) fn observe_last_channel_moves(&mut self, node: usize, pool_id: Hash) {
+        let Some(Process { core, observation, .. }) = self.get_process(node) else { return };
+        let is_held = |hash| core.get_file(&PayloadId(hash)).is_some();
+        let heads = observation.ledger.iter_channels(&pool_id).map(|(_, it)| it.get_head().1);
+        let unserved = heads.filter(|head| {
+            core.get_served_channel(&pool_id, &head.name).is_none()
+                && observation.find_held_version(head, is_held).is_none()
+        });
+        let moves = Vec::from_iter(unserved.map(|it| (it.name.clone(), it.current.sequence)));
+        for (name, sequence) in moves {
+            self.observe_channel_move(node, pool_id, &name, sequence);
+        }
+    }
+
     /// Resolves each channel through the node, as a reader does.
     pub fn check_channels(&mut self, node: usize) {
         let process = self.hosts[node].process.as_deref();
@@ -161,5 +187,61 @@ impl World {
                 process.observation.channel_sequences.insert(key, sequence);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use mergemesh_crdt::{Deletion, Operation, PinnedVersion, Record};
+    use mergemesh_protocol::{Event, WriteRequest};
+    use mergemesh_types::BlobRef;
+
+    use super::*;
+    use crate::oracle::errors::tests::create_fleet;
+
+    /// Node 4 stores `move_count` moves of a channel and its pool's deletion in one event. It then gets the files
+    /// of the first move. Returns whether the oracle requires it to serve that move after a restore.
+    fn must_serve_first_move(move_count: u64) -> bool {
+        let (mut world, _) = create_fleet();
+        let (pool_id, _) = world.oracle.ledger.iter_pools().next().unwrap();
+        let base = BlobRef { hash: Hash([1; 32]), size: 1000 };
+        let create_entry = |sequence: u64| {
+            let blob = BlobRef { hash: Hash([sequence as u8; 32]), ..base };
+            let version = PinnedVersion { set_digest: blob.hash, model: blob, manifest: blob };
+            ChannelVersion { sequence, version }
+        };
+        let promotion = Promotion {
+            pool_id,
+            name: "production".to_owned(),
+            write_id: Hash([9; 32]),
+            observed_head: ChannelSet::INITIAL_HEAD,
+            resolved_heads: Vec::new(),
+            minor: 0,
+            owner: "team0".to_owned(),
+            team: "team0".to_owned(),
+            current: create_entry(move_count),
+            previous: (1..move_count).rev().map(create_entry).collect(),
+        };
+        let deletion = Deletion { pool_id, revision: 0, observed_prefixes: Vec::new() };
+        let records = vec![
+            Record::new(1, &Operation::Promote(promotion)),
+            Record::new(2, &Operation::SoftDeletePool(deletion)),
+        ];
+        world.observe_event(4, &Event::RecordsStored(records));
+        let (name, recipe) = ("other".to_owned(), base.hash.0.to_vec());
+        let (deletion_count, base_versions) = (None, Vec::new());
+        let request =
+            WriteRequest::CreatePool { name, recipe, base, deletion_count, base_versions };
+        world.send_request(4, request, 0);
+        world.advance_time(Duration::from_secs(5)).unwrap();
+        world.observe_pool_start(4, pool_id);
+        !world.get_process(4).unwrap().observation.served_channels.is_empty()
+    }
+
+    #[test]
+    fn a_restored_channel_must_serve_its_held_version_unless_it_had_moved_on() {
+        assert_eq!([1, 2].map(must_serve_first_move), [true, false]);
     }
 }

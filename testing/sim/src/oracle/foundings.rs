@@ -18,7 +18,7 @@ pub(crate) fn decode_fleet_id(record: &Record) -> Option<Hash> {
 }
 
 impl World {
-    fn get_fleet_id(&self, node: usize) -> Option<Hash> {
+    pub(super) fn get_fleet_id(&self, node: usize) -> Option<Hash> {
         self.hosts[node].process.as_ref()?.core.get_fleet_id()
     }
 
@@ -35,6 +35,11 @@ impl World {
             it.node_id == node_id && !self.find_node(&it.address).is_some_and(is_other_copy)
         }) || self.is_reachable_since(node, other, self.now.saturating_sub(RECOVERY_TIME))
             && self.knows_address(node, other)
+    }
+
+    /// A member entry from a time when `other` was empty is no knowledge of the fleet that it has since joined.
+    pub fn must_know_fleet(&self, node: usize, other: usize) -> bool {
+        self.must_know_node(node, other) && !self.has_joined_behind_partition(node, other)
     }
 
     /// The history is that of a fleet which the previous release has founded.
@@ -57,7 +62,7 @@ impl World {
         let is_isolated = || {
             !self.list_nodes().any(|other| {
                 self.get_fleet_id(other).is_some_and(|id| !fleet_ids.contains(&id))
-                    && self.must_know_node(node, other)
+                    && self.must_know_fleet(node, other)
             })
         };
         if fleet_ids.iter().all(|id| founding_times.contains_key(id)) {
@@ -142,9 +147,28 @@ impl World {
         }
     }
 
+    /// A union is a write, so one fleet needs a quorum. If none has one, the operator replaces a clone by a new node.
+    fn add_node_for_union(&mut self) {
+        let is_stuck = self
+            .list_nodes()
+            .filter(|node| !self.hosts[*node].is_destroyed)
+            .all(|node| self.get_fleet_id(node).is_some() && !self.has_fleet_quorum(node));
+        let is_clone = |node: usize| {
+            self.hosts[..node].iter().any(|it| it.disk.node_id == self.hosts[node].disk.node_id)
+        };
+        let mut nodes = self
+            .list_persistent_nodes()
+            .filter(|node| is_stuck && !self.hosts[*node].is_destroyed && is_clone(*node));
+        if let Some(node) = nodes.find(|node| self.is_disk_expendable(*node)) {
+            self.wipe_disk(node, Duration::ZERO);
+            self.schedule_task(RECOVERY_TIME, Self::declare_start_of_shrunken_fleet);
+        }
+    }
+
     /// The operator answers each alarm for a fleet that was founded in isolation. A union needs both
     /// fleets finalized, unless one has too few nodes for that.
     pub fn unite_separate_fleets(&mut self) {
+        self.add_node_for_union();
         let mut unfinalized_nodes = Vec::new();
         for node in self.list_nodes() {
             let others =
@@ -160,7 +184,7 @@ impl World {
             let united_id = alarms.iter().find_map(|alarm| {
                 process.core.resolve_united_fleet(&alarms, &alarm.fleet.fleet_id.to_string()).ok()
             });
-            if let Some(fleet_id) = united_id {
+            if let Some(fleet_id) = united_id.filter(|_| self.has_fleet_quorum(node)) {
                 self.observe_disturbance();
                 self.upgrade.has_requested_union = true;
                 let facts = plan_union(fleet_id, &alarms);

@@ -221,6 +221,8 @@ pub(crate) struct Observation {
     space_request: Option<(Duration, bool)>,
     /// Since when each held link has been retracted, while no write has run on the process.
     retracted_links: BTreeMap<Hash, Duration>,
+    /// When the size of the node's region last permitted each count of links above the fixed limit.
+    extra_link_limits: BTreeMap<usize, Duration>,
     /// The refreshes and queries that have not been answered.
     requests: BTreeSet<RequestId>,
 }
@@ -338,6 +340,9 @@ impl World {
         {
             self.record_slot_arrivals(node, &part);
             self.remove_undone_differences(node, part.pool_id);
+        }
+        for pool_id in old_pool_ids.difference(&pool_ids) {
+            self.observe_last_channel_moves(node, *pool_id);
         }
         pool_ids.difference(&old_pool_ids).for_each(|id| self.observe_pool_start(node, *id));
     }

@@ -18,6 +18,8 @@ const REJOIN_TIME: Duration = Duration::from_secs(10);
 pub(super) struct Reachability {
     /// By partition id, each node's side and the last time at which the partition existed.
     partitions: BTreeMap<u64, (Vec<Option<usize>>, Duration)>,
+    /// By partition id, the nodes whose disks had no record when it was first observed.
+    empty_nodes: BTreeMap<u64, BTreeSet<usize>>,
     /// When the network last lost or reordered messages, which can fail any dial.
     last_degradation: Option<Duration>,
     /// When a process last stopped or was paused, or a fault last affected the network.
@@ -67,6 +69,10 @@ impl World {
         for (id, partition) in &self.network.partitions {
             let create_entry = || (partition.sides.clone(), now);
             reachability.partitions.entry(*id).or_insert_with(create_entry).1 = now;
+            reachability.empty_nodes.entry(*id).or_insert_with(|| {
+                let nodes = 0..self.hosts.len();
+                nodes.filter(|node| !self.hosts[*node].disk.log.has_durable_record()).collect()
+            });
         }
         if self.faults.loss_probability + self.faults.reordering_probability > 0.0 {
             reachability.last_degradation = Some(now);
@@ -128,6 +134,21 @@ impl World {
     pub(super) fn has_had_quorum_since(&self, node: usize, time: Duration) -> bool {
         self.oracle.reachability.quorum_times.get(&node) >= Some(&time)
             || self.has_linked_quorum(node)
+    }
+
+    /// Returns whether the empty `other` has adopted an older fleet during a partition that separates it from
+    /// `node`, and that has ended at most [`REJOIN_TIME`] ago.
+    pub(super) fn has_joined_behind_partition(&self, node: usize, other: usize) -> bool {
+        let Reachability { partitions, empty_nodes, .. } = &self.oracle.reachability;
+        partitions.iter().any(|(id, (sides, end_time))| {
+            self.now <= *end_time + REJOIN_TIME
+                && sides[node].zip(sides[other]).is_some_and(|(own, other)| own != other)
+                && empty_nodes[id].contains(&other)
+                && self.list_nodes().any(|member| {
+                    !empty_nodes[id].contains(&member)
+                        && self.get_fleet_id(member) == self.get_fleet_id(other)
+                })
+        })
     }
 
     /// Returns whether `supplier` has run, and could exchange messages with `node`, ever since `time`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mergemesh_crdt::{Operation, Record};
-use mergemesh_types::{Hash, derive_contribution_id};
+use mergemesh_types::Hash;
 
 use super::{Observation, ledger::Tag};
 use crate::{Check, world::World};
@@ -14,15 +14,6 @@ const MAX_FULL_DISK_MERGES: u32 = 3;
 const MIN_STALL_TIME: Duration = Duration::from_millis(1750);
 /// A removal that is this late blocks its pool's merges, unless they can reflect it.
 pub(super) const MIN_LATE_TIME: Duration = Duration::from_secs(1);
-
-fn decode_retracted_id(record: &Record, pool_id: Hash) -> Option<Hash> {
-    match record.decode_operation()? {
-        Operation::Retract { pool_id: id, payload_hash, revision, .. } if id == pool_id => {
-            Some(derive_contribution_id(&payload_hash, revision))
-        }
-        _ => None,
-    }
-}
 
 impl Observation {
     pub fn record_queued_records(&mut self, records: &[Record], now: Duration) {
@@ -47,16 +38,24 @@ impl Observation {
 
     /// Iterates over the pool's contribution ids whose retraction the node has failed to store.
     pub(super) fn iter_unstored_retractions(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
-        self.unstored_records
-            .values()
-            .filter_map(move |record| decode_retracted_id(record, pool_id))
+        self.unstored_records.values().filter_map(move |it| self.decode_new_retraction(it, pool_id))
     }
 
     /// Iterates over the pool's contribution ids whose retraction the disk has not answered.
     pub(super) fn iter_queued_retractions(&self, pool_id: Hash) -> impl Iterator<Item = Hash> {
-        self.queued_records
-            .values()
-            .filter_map(move |(_, record)| decode_retracted_id(record, pool_id))
+        let records = self.queued_records.values();
+        records.filter_map(move |(_, record)| self.decode_new_retraction(record, pool_id))
+    }
+
+    /// Returns the pool's contribution id that `record` retracts, unless a stored record has removed it.
+    fn decode_new_retraction(&self, record: &Record, pool_id: Hash) -> Option<Hash> {
+        let Operation::Retract { pool_id: id, payload_hash, revision, .. } =
+            record.decode_operation()?
+        else {
+            return None;
+        };
+        let tag = Tag { pool_id, payload_hash, revision };
+        (id == pool_id && !self.ledger.is_removed(&tag)).then(|| tag.get_contribution_id())
     }
 
     /// Returns whether the disk has refused, or is late with, a record that may remove something from the pool.
@@ -106,6 +105,28 @@ impl World {
                 "node{node} is ready; unstored_count: {unstored_count}, lacks_model_space: {lacks_model_space}"
             );
             self.report_violation(Check::Readiness, message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_or_queued_retraction_counts_until_any_record_has_stored_it() {
+        let (pool_id, payload_hash) = (Hash([1; 32]), Hash([2; 32]));
+        let create_record = |time_ms, revision| {
+            let team = "team".to_owned();
+            Record::new(time_ms, &Operation::Retract { pool_id, payload_hash, revision, team })
+        };
+        let mut observation = Observation::default();
+        observation.record_storage_failure(&[create_record(1, 1)]);
+        observation.record_queued_records(&[create_record(2, 1)], Duration::ZERO);
+        for (stored_revision, expected_count) in [(0, 1), (1, 0)] {
+            observation.ledger.apply_record(&create_record(3, stored_revision));
+            assert_eq!(observation.iter_unstored_retractions(pool_id).count(), expected_count);
+            assert_eq!(observation.iter_queued_retractions(pool_id).count(), expected_count);
         }
     }
 }

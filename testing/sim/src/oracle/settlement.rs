@@ -1,6 +1,9 @@
 //! P5, and the state that a fleet must reach once faults and writes have ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use mergemesh_protocol::PoolProblem;
 use mergemesh_types::{Contribution, Hash, PayloadId};
@@ -17,6 +20,12 @@ use crate::{
 };
 
 const MAX_LINKS_PER_NODE: usize = 128;
+/// The part of [`MAX_LINKS_PER_NODE`] that is accepted from other regions.
+const MAX_REMOTE_LINKS: usize = 48;
+/// A member of a small region accepts this multiple of its share of the other regions' nodes instead.
+const REMOTE_SHARE_FACTOR: usize = 4;
+/// Once a region has grown, the dialers move those links to its new members within this time.
+const LINK_MOVE_TIME: Duration = Duration::from_secs(20);
 const MAX_MEAN_IDLE_LINKS: usize = 20;
 
 /// What the surviving records and files allow every node to hold and serve.
@@ -81,10 +90,30 @@ fn list_served_blobs(process: &Process) -> BTreeSet<Hash> {
 }
 
 impl World {
+    /// Notes how many further links the size of the node's region permits, by the members that the node knows.
+    pub(super) fn observe_region_size(&mut self, node: usize) {
+        let now = self.now;
+        let Some(Process { core, observation, links, .. }) = self.get_process(node) else { return };
+        observation.extra_link_limits.retain(|_, time| now <= *time + LINK_MOVE_TIME);
+        if links.len() >= MAX_REMOTE_LINKS {
+            let (own, mut counts) = (core.get_identity(), [1, 0]);
+            let peers = core.iter_members().filter(|(it, is_live)| *is_live && *it != own);
+            peers.for_each(|(it, _)| counts[usize::from(it.region != own.region)] += 1);
+            let [local_count, remote_count] = counts;
+            let remote_limit = REMOTE_SHARE_FACTOR * remote_count / local_count;
+            observation
+                .extra_link_limits
+                .insert(remote_limit.saturating_sub(MAX_REMOTE_LINKS), now);
+        }
+    }
+
     pub(super) fn check_link_count(&mut self, node: usize) {
-        let link_count = self.get_process(node).map_or(0, |process| process.links.len());
+        self.observe_region_size(node);
+        let Some(Process { observation, links, .. }) = self.get_process(node) else { return };
+        let extra_limit = observation.extra_link_limits.keys().next_back().copied().unwrap_or(0);
+        let link_count = links.len();
         self.report.max_link_count = self.report.max_link_count.max(link_count);
-        if link_count > MAX_LINKS_PER_NODE {
+        if link_count > MAX_LINKS_PER_NODE + extra_limit {
             self.report_violation(
                 Check::BoundedLinks,
                 format!("node{node} has {link_count} links"),

@@ -1,6 +1,9 @@
 //! Shared merges spread no wrong bytes, and depend on no peer.
 
+use std::time::Duration;
+
 use mergemesh_protocol::ShareOutcome;
+use mergemesh_types::Hash;
 
 use crate::{
     Check,
@@ -24,6 +27,20 @@ impl World {
             self.report_violation(Check::NoWrongStripe, message);
         }
         Version { is_faulty, ..version }
+    }
+
+    /// A node must not publish an outvoted stripe. So its job may fail if it has been unable to reach one of the
+    /// `suppliers` of the correct bytes since `wait_start`.
+    pub fn observe_failed_repair(
+        &mut self,
+        node: usize,
+        pool_id: Hash,
+        suppliers: &[usize],
+        wait_start: Duration,
+    ) {
+        if suppliers.iter().any(|supplier| !self.is_reachable_since(node, *supplier, wait_start)) {
+            self.discount_job(node, pool_id, wait_start);
+        }
     }
 
     /// A shared merge of a healthy node ends, whatever its peers do.

@@ -381,7 +381,7 @@ impl<'a> JobCheck<'a> {
         let is_serving = self.process.get_latest(&self.job.pool_id).is_some();
         for (slot, values) in possible {
             let [value @ SlotValue { write: Some(shown), .. }] = values[..] else { continue };
-            if !shown.is_rollback() {
+            if !shown.is_rollback() || self.is_deselection_of_omitted(shown) {
                 continue;
             }
             let id = shown.content.contribution_id;
@@ -415,6 +415,17 @@ impl<'a> JobCheck<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `write` deselects a contribution whose payload the node lacks, in a slot that its last
+    /// version had empty. The job's set is then the same with and without `write`.
+    fn is_deselection_of_omitted(&self, write: &Write) -> bool {
+        let last_version = self.world.hosts[self.node].disk.last_versions.get(&self.job.pool_id);
+        let values = self.slots.list_values(&write.content.slot);
+        let mut ids = values.iter().filter_map(|value| value.selected_id);
+        write.get_selected_id().is_none()
+            && !self.is_held(write.content.contribution_id)
+            && last_version.is_some_and(|set| !ids.any(|id| set.contains_id(&id)))
     }
 
     /// Describes a write before the rollback `shown`, for whose record or payload the node must wait.
@@ -516,7 +527,9 @@ impl<'a> JobCheck<'a> {
             (head.content.contribution_id == id && head.get_selected_id().is_none() && shows_batch)
                 .then_some(head.batch_id)
         };
-        let batch_ids = BTreeSet::from_iter(removed.iter().filter_map(find_deactivation_batch));
+        let unexplained =
+            removed.iter().filter(|it| !self.has_earlier_removal(it.contribution_id, &kept));
+        let batch_ids = BTreeSet::from_iter(unexplained.filter_map(find_deactivation_batch));
         if let Some(id) =
             kept.iter().filter_map(find_deactivation_batch).find(|id| batch_ids.contains(id))
         {
@@ -543,6 +556,28 @@ impl<'a> JobCheck<'a> {
             histories.extend(self.extend_history(slot, &values).map(|it| (slot.clone(), it)));
         }
         Ok(histories)
+    }
+
+    /// Returns whether a value before a slot's head explains that the job lacks `id`. The batch of that value
+    /// must deselect none of the `kept` contributions.
+    fn has_earlier_removal(&self, id: Hash, kept: &[&Contribution]) -> bool {
+        let deselects_kept = |write: &Write| {
+            let id = write.content.contribution_id;
+            write.get_selected_id().is_none()
+                && kept.iter().any(|entry| entry.contribution_id == id)
+                && self.slots.list_slots(&id).len() == 1
+        };
+        self.slots.list_slots(&id).iter().any(|slot| {
+            let values = self.list_permitted_values(slot);
+            let mut later = values.iter().skip_while(|value| value.selected_id != Some(id));
+            later.any(|value| {
+                (value.selected_id.is_none() || self.is_in_job(value))
+                    && value.write.is_some_and(|write| {
+                        !self.slots.is_head(write)
+                            && !self.slots.iter_batch(&write.batch_id).any(deselects_kept)
+                    })
+            })
+        })
     }
 
     /// Lists the `removed` contributions that are retracted or lost, and those that share a slot or a
@@ -584,9 +619,22 @@ impl<'a> JobCheck<'a> {
     /// Returns whether the last version may have every write of the batch of `write`. Its set does not
     /// show the deselection of a contribution that it has through another slot.
     fn may_have_published_batch(&self, write: &Write) -> bool {
-        self.slots.iter_batch(&write.batch_id).all(|write| {
-            let history = self.histories.get(&write.content.slot);
-            history.is_some_and(|history| history.max_order >= write.get_order())
+        let iter_batch = || self.slots.iter_batch(&write.batch_id);
+        let is_served_outside_batch = |id: Hash| {
+            self.histories.iter().any(|(slot, history)| {
+                iter_batch().all(|write| write.content.slot != *slot)
+                    && self.slots.list_values(slot).iter().any(|value| {
+                        value.selected_id == Some(id)
+                            && (history.order..=history.max_order).contains(&value.order)
+                    })
+            })
+        };
+        iter_batch().all(|write| {
+            let slot = &write.content.slot;
+            let ids = self.slots.list_values(slot).into_iter().filter_map(|it| it.selected_id);
+            self.histories.get(slot).is_some_and(|it| it.max_order >= write.get_order())
+                || write.get_selected_id().is_none()
+                    && ids.filter(|id| self.previous_ids.contains(id)).all(is_served_outside_batch)
         })
     }
 

@@ -62,6 +62,7 @@ pub(super) fn contains_id(set: &[Contribution], contribution_id: &Hash) -> bool 
 
 impl World {
     pub fn observe_link(&mut self, node: usize, peer: usize) {
+        self.observe_region_size(node);
         let is_catching_up =
             self.get_process(node).is_some_and(|process| !process.core.is_caught_up());
         if is_catching_up && !self.oracle.durability.saved_writes.is_empty() {
@@ -113,10 +114,8 @@ impl World {
         }
         for (name_hash, channel) in ledger.iter_channels(&pool_id) {
             let (_, head) = channel.get_head();
-            let held = (head.iter_versions())
-                .filter(|entry| !observation.is_earlier_move(head, entry))
-                .find(|entry| entry.version.get_blobs().iter().all(|blob| is_held(blob.hash)));
-            observation.served_channels.extend(held.map(|entry| ((pool_id, name_hash), *entry)));
+            let held = observation.find_held_version(head, is_held);
+            observation.served_channels.extend(held.map(|entry| ((pool_id, name_hash), entry)));
         }
         let live: Vec<_> = ledger.iter_live(pool_id).map(|(tag, _)| tag).collect();
         let missing: Vec<_> =
@@ -416,8 +415,9 @@ impl World {
         STARVATION_TIMEOUT + self.scenario.merge_time * STARVATION_MERGE_COUNT
     }
 
-    /// Takes a job that a retraction has invalidated, and only that, out of the pool's starvation times.
-    pub(super) fn discount_job(&mut self, node: usize, pool_id: Hash, job_start: Duration) {
+    /// Takes the time since `job_start` out of the pool's starvation times. Only a job that a retraction has
+    /// invalidated, or that has waited for the patch of an outvoted stripe, may be discounted.
+    pub fn discount_job(&mut self, node: usize, pool_id: Hash, job_start: Duration) {
         let now = self.now;
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         let recovery_end = observation.last_impairment + RECOVERY_TIME;

@@ -177,7 +177,8 @@ fn check_pin(
         .ok_or((Check::RefusedWriteInvisible, "it is neither the requested pin nor a live one"))
 }
 
-/// A request that selects a contribution writes a `Keep` only to end the weight conflicts of a live one.
+/// A request that selects a contribution writes a `Keep` only to end the weight conflicts of a live one, or of
+/// a winner whose cancellation by an admin it lifts.
 fn check_keep(
     ledger: &Ledger,
     request: &WriteRequest,
@@ -197,7 +198,8 @@ fn check_keep(
                     || it.content.action == SlotAction::Deselect && !slots.is_head(it))
         })
     };
-    if slots.get_weight(id).is_none() {
+    let is_winner = slots.iter_heads().any(|head| head.get_selected_id() == Some(id));
+    if slots.get_weight(id).is_none() && !is_winner {
         Err((Check::CorrectResponse, "its contribution is not live"))
     } else if !keep.heads.iter().all(is_own_write) {
         Err((
@@ -853,5 +855,70 @@ impl World {
         if let Some(message) = stall_message {
             self.report_violation(Check::NoStall, message);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::Keep;
+    use mergemesh_protocol::{SlotGuard, SlotPush, SlotTarget};
+    use mergemesh_types::{BlobRef, Weight};
+
+    use super::*;
+    use crate::{
+        Scenario,
+        workload::{create_requester, describe_payload},
+    };
+
+    /// An admin deactivates payload 1, which a team's concurrent push with a higher order selects. It then pushes it again.
+    #[test]
+    fn a_selection_may_end_the_conflicts_only_of_a_live_or_cancelled_winner() {
+        let scenario = Scenario { region_count: 1, ..Scenario::create_scale_test(0, 6) };
+        let mut world = World::new(scenario, None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        let get_id = |number| derive_contribution_id(&Hash([number; 32]), 0);
+        let create_push = |number, request_number, team| {
+            let payload = BlobRef { hash: Hash([number; 32]), size: 1000 };
+            WriteRequest::SlotPush(SlotPush {
+                pool_id,
+                payload,
+                revision: Some(0),
+                weight: Some(Weight::ONE),
+                label: None,
+                details: describe_payload(payload),
+                requester: create_requester(team),
+                target: SlotTarget::Named("run".into()),
+                is_staged: false,
+                guard: SlotGuard { head: None, request_id: Some(Hash([request_number; 32])) },
+            })
+        };
+        let deactivation = WriteRequest::Deactivate {
+            pool_id,
+            contribution_id: get_id(1),
+            requester: create_requester(0),
+            guard: SlotGuard::default(),
+        };
+        let sides = world.list_nodes().map(|node| Some(node / 3)).collect();
+        world.partition_nodes(sides, false, Duration::from_secs(80));
+        let requests = [
+            (0, create_push(1, 1, 1)),
+            (0, deactivation),
+            (3, create_push(2, 2, 1)),
+            (3, create_push(1, 3, 1)),
+        ];
+        for (node, request) in requests {
+            world.run_for(Duration::from_secs(15)).unwrap();
+            world.send_request(node, request, 0);
+        }
+        world.run_for(Duration::from_secs(60)).unwrap();
+        let ledger = world.get_process(0).unwrap().observation.ledger.clone();
+        assert_eq!(ledger.get_slots(&pool_id).unwrap().get_weight(get_id(1)), None);
+        world.send_request(0, create_push(1, 4, 0), 0);
+        world.run_for(Duration::from_secs(10)).unwrap();
+        assert!(world.oracle.ledger.get_slots(&pool_id).unwrap().get_weight(get_id(1)).is_some());
+
+        let keep = Operation::Keep(Keep { pool_id, contribution_id: get_id(2), heads: Vec::new() });
+        assert!(check_keep(&ledger, &create_push(2, 5, 0), &keep).is_err());
     }
 }

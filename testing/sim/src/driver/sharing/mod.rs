@@ -56,7 +56,7 @@ impl SharingState {
     /// Returns since when the running shared merge could have done without its peers. A node whose own
     /// stripes are outvoted has only their patches.
     pub fn get_start_time(&self) -> Option<Duration> {
-        self.requester.as_ref().map(|requester| requester.start_time.max(requester.repair_time))
+        self.requester.as_ref().map(Requester::get_wait_start)
     }
 
     /// Returns whether a job or a request is left.

@@ -39,9 +39,9 @@ pub(super) struct Requester {
     /// Why the node's own session was refused.
     failure: Option<MergeFailure>,
     is_poll_scheduled: bool,
-    pub start_time: Duration,
+    start_time: Duration,
     /// When a peer last sent the patch of a stripe in which two peers outvote the miscomputing node.
-    pub repair_time: Duration,
+    repair_time: Duration,
 }
 
 impl Requester {
@@ -52,6 +52,24 @@ impl Requester {
         let own_error = self.sessions.get(&self.cell.get_own_index()).and_then(get_error);
         own_error.is_some_and(|error| error != 0)
             && self.sessions.values().filter(|it| get_error(it) == Some(0)).count() >= 2
+    }
+
+    /// Lists the nodes that have computed the correct bytes of an outvoted stripe, if the model file lacks those.
+    fn list_repair_suppliers(&self) -> Vec<usize> {
+        let lacks_repair = |index: &u32| {
+            self.is_outvoted(*index) && self.written[*index as usize].is_none_or(|it| it.error != 0)
+        };
+        let indexes = Vec::from_iter((0..self.written.len() as u32).filter(lacks_repair));
+        let suppliers = self.sessions.values().filter(|session| {
+            let patches = session.patches.borrow();
+            indexes.iter().any(|index| patches.get(index).is_some_and(|it| it.target.error == 0))
+        });
+        suppliers.map(|session| session.owner.node).collect()
+    }
+
+    /// Returns since when the job has received no patch of an outvoted stripe.
+    pub fn get_wait_start(&self) -> Duration {
+        self.start_time.max(self.repair_time)
     }
 }
 
@@ -193,6 +211,11 @@ impl World {
             self.finish_merge(handle.node, key, Ok(version));
         } else if has_failed {
             self.report.sharing.failure_count += 1;
+            if let Some(requester) = self.get_requester(handle).filter(|_| failure.is_none()) {
+                let (suppliers, wait_start) =
+                    (requester.list_repair_suppliers(), requester.get_wait_start());
+                self.observe_failed_repair(handle.node, handle.pool_id, &suppliers, wait_start);
+            }
             if let Some(state) = self.get_sharing_state(handle.node, &handle.pool_id) {
                 state.is_reference_suspect |= failure.is_none();
             }
@@ -243,7 +266,9 @@ impl World {
         if let (StripeReply::Patch { stripe_index, .. }, true) = (reply, is_needed) {
             let mut patch = session.patches.borrow()[&stripe_index];
             if patch.target.error == 0 && requester.is_outvoted(stripe_index) {
+                let wait_start = requester.get_wait_start();
                 requester.repair_time = now;
+                self.discount_job(handle.node, handle.pool_id, wait_start);
             }
             if session.owner.node == handle.node {
                 // The node copies its own stripe, which needs no reference.
@@ -323,7 +348,7 @@ mod tests {
     use mergemesh_protocol::StripeQuery;
 
     use super::*;
-    use crate::{Scenario, Sharing};
+    use crate::{Check, Scenario, Sharing};
 
     /// Queues 1,000 requests for other sets at `node` as soon as it has started a shared merge.
     fn queue_other_sets(world: &mut World, node: usize, requests_per_set: u32) {
@@ -403,6 +428,85 @@ mod tests {
         push_payload(&mut world);
         world.run_for(merge_time / 3).unwrap();
         world.check_convergence().unwrap();
+    }
+
+    /// Returns a fleet of 5 nodes that share their merges, and the id of its pool.
+    fn start_sharing_fleet() -> (World, Hash) {
+        let merge_time = Duration::from_millis(30);
+        let sharing = Some(Sharing {
+            model_size: 20 * 262_144,
+            patch_size: 1000,
+            local_probability: 0.0,
+            ..Sharing::generate_from_seed(0, merge_time)
+        });
+        let scenario = Scenario {
+            merge_time,
+            sharing,
+            disk_stall_probability: 0.0,
+            ..Scenario::create_scale_test(0, 5)
+        };
+        let mut world = World::new(scenario, None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        world.run_for(Duration::from_secs(30)).unwrap();
+        (world, pool_id)
+    }
+
+    #[test]
+    fn a_member_that_has_lost_the_base_sends_no_reports_of_its_ready_write() {
+        let (mut world, pool_id) = start_sharing_fleet();
+        world.push_through_node(0, pool_id, 1000);
+        world.wait_for_ack();
+        world.run_for(Duration::from_secs(5)).unwrap();
+        let base_hash =
+            world.get_process(4).unwrap().observation.ledger.get_base(&pool_id).unwrap().hash;
+        world.observe_disturbance();
+        world.faults.withheld_blob = Some(base_hash);
+        world.damage_disk(4, |world| {
+            let files = world.hosts[4].disk.files.values_mut();
+            for file in files.filter(|file| file.content_hash == Some(base_hash)) {
+                file.corrupt_chunks.insert(0);
+                file.was_damaged = true;
+            }
+        });
+        world.push_through_node(0, pool_id, 1000);
+        world.run_for(Duration::from_secs(10)).unwrap();
+        let message_count = world.report.sharing.cut_message_count;
+        world.run_for(Duration::from_secs(10)).unwrap();
+        assert!(world.check_convergence().is_err());
+        assert_eq!(world.report.sharing.cut_message_count, message_count);
+        world.faults.withheld_blob = None;
+        world.run_for(Duration::from_secs(30)).unwrap();
+        world.check_convergence().unwrap();
+    }
+
+    /// The job of the miscomputing node 4 hangs. Each second, `report_wait` may discount that second.
+    fn find_failed_check(report_wait: impl Fn(&mut World, Hash, Duration)) -> Option<Check> {
+        let (mut world, pool_id) = start_sharing_fleet();
+        (world.faults.wrong_node, world.faults.is_wrong_forever) = (Some(4), true);
+        world.push_through_node(0, pool_id, 1000);
+        while !world.end_shared_merge(4, &pool_id) {
+            world.advance_time(BATCH_TIME).unwrap();
+        }
+        (0..10).find_map(|_| {
+            let wait_start = world.now;
+            let result = world.run_for(Duration::from_secs(1));
+            report_wait(&mut world, pool_id, wait_start);
+            result.err().map(|violation| violation.check)
+        })
+    }
+
+    #[test]
+    fn only_an_unreachable_supplier_excuses_the_failed_repair_of_a_miscomputing_node() {
+        for (isolated_node, expected) in [(1, None), (2, Some(Check::NoStarvation))] {
+            let check = find_failed_check(|world, pool_id, wait_start| {
+                let sides = world.list_nodes().map(|it| Some(usize::from(it == isolated_node)));
+                world.partition_nodes(sides.collect(), false, Duration::from_secs(1));
+                world.observe_network_faults();
+                world.observe_failed_repair(4, pool_id, &[0, 1], wait_start);
+            });
+            assert_eq!(check, expected);
+        }
     }
 
     /// Creates a pool while every owner has requests for other sets, and returns the count of fallbacks.

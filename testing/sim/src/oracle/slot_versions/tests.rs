@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use mergemesh_protocol::{MergeJob, SlotGuard, SlotPush, SlotTarget, WriteRequest};
+use mergemesh_protocol::{Event, MergeJob, SlotGuard, SlotPush, SlotTarget, WriteRequest};
 use mergemesh_types::{
-    BlobRef, Contribution, ContributionSet, Hash, Weight, derive_contribution_id,
+    BlobRef, Contribution, ContributionSet, Hash, VersionSlots, Weight, derive_contribution_id,
 };
 
 use crate::{
@@ -10,6 +10,8 @@ use crate::{
     workload::{create_requester, describe_payload},
     world::World,
 };
+
+const LONG_MERGE_TIME: Duration = Duration::from_secs(600);
 
 fn create_set(numbers: &[u8]) -> ContributionSet {
     let hashes = numbers.iter().map(|number| Hash([*number; 32]));
@@ -277,4 +279,111 @@ fn a_cut_may_remove_an_earlier_contribution_of_a_deferred_slot_only_for_its_succ
         world.check_slots(0, &job).is_ok()
     };
     assert_eq!(Vec::from_iter(subsets.filter(is_valid)), [[1, 2], [1, 3], [2, 4], [3, 4]]);
+}
+
+impl World {
+    fn start_with_pool() -> (Self, Hash) {
+        let scenario =
+            Scenario { disk_stall_probability: 0.0, ..Scenario::create_scale_test(0, 3) };
+        let mut world = Self::new(scenario, None);
+        world.start_joined_fleet().unwrap();
+        let pool_id = world.create_pool_everywhere("pool").unwrap();
+        (world, pool_id)
+    }
+
+    fn roll_back(&mut self, pool_id: Hash, numbers: &[u8], slots: VersionSlots) {
+        let pool = self.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+        let (set, contributions) = (&pool.contributions, create_set(numbers));
+        let writes =
+            set.plan_rollback(&contributions, &set.assign_slots(&contributions, &slots).unwrap());
+        let heads = set.list_rollback_heads(&writes).into_iter().collect();
+        let (set_digest, request_id) = (Hash::default(), Hash([numbers.len() as u8; 32]));
+        self.run_write(WriteRequest::Rollback {
+            pool_id,
+            set_digest,
+            contributions,
+            slots,
+            heads,
+            request_id,
+        });
+    }
+
+    fn check_cut(&mut self, pool_id: Hash, numbers: &[u8]) -> Option<Check> {
+        let job = self.create_partial_job(pool_id, numbers);
+        self.scenario.sharing = Some(Sharing::generate_from_seed(0, LONG_MERGE_TIME));
+        self.check_slots(0, &job).err().map(|(check, _)| check)
+    }
+}
+
+/// Teams 0 and 1 serve payloads 1 and 2, and a waiting rollback deselects both. Before it, team 0's slot had
+/// another value, until another waiting rollback returned payload 1.
+#[test]
+fn a_cut_may_remove_a_contribution_for_a_write_before_a_waiting_rollback() {
+    for has_deactivation in [false, true] {
+        let (mut world, pool_id) = World::start_with_pool();
+        [(0, 1), (1, 2)].into_iter().for_each(|it| world.push_to_team_slot(pool_id, it.0, it.1));
+        let slots = world.get_process(0).unwrap().get_latest(&pool_id).unwrap().slots.clone();
+        world.scenario.merge_time = LONG_MERGE_TIME;
+        if has_deactivation {
+            world.run_write(WriteRequest::Deactivate {
+                pool_id,
+                contribution_id: derive_contribution_id(&Hash([1; 32]), 0),
+                requester: create_requester(0),
+                guard: SlotGuard::default(),
+            });
+        } else {
+            world.push_to_team_slot(pool_id, 0, 3);
+        }
+        world.roll_back(pool_id, &[1, 2], slots);
+        world.roll_back(pool_id, &[], Default::default());
+        if has_deactivation {
+            assert_eq!(world.check_cut(pool_id, &[2]), None);
+        } else {
+            assert_eq!(world.check_cut(pool_id, &[2, 3]), None);
+            assert_eq!(world.check_cut(pool_id, &[2]), Some(Check::AtomicRollback));
+        }
+        assert_eq!(world.check_cut(pool_id, &[1]), Some(Check::AtomicRollback));
+    }
+}
+
+/// Teams 0 and 1 serve payload 1. A rollback empties team 1's slot, and team 0 then pushes payload 3.
+#[test]
+fn a_rollback_counts_as_published_only_if_it_changes_no_set() {
+    for (has_other_write, expected) in [(false, None), (true, Some(Check::AtomicRollback))] {
+        let (mut world, pool_id) = World::start_with_pool();
+        world.push_to_team_slot(pool_id, 0, 1);
+        let slots = world.get_process(0).unwrap().get_latest(&pool_id).unwrap().slots.clone();
+        // Each of these changes the set, so the oracle knows the value of each slot.
+        for (team, number) in [(0, 4), (1, 1), (2, 2)] {
+            world.push_to_team_slot(pool_id, team, number);
+        }
+        world.run_write(WriteRequest::Activate {
+            pool_id,
+            contribution_id: derive_contribution_id(&Hash([1; 32]), 0),
+            weight: None,
+            requester: create_requester(0),
+            guard: SlotGuard::default(),
+        });
+        world.scenario.merge_time = LONG_MERGE_TIME;
+        world.roll_back(pool_id, if has_other_write { &[1] } else { &[1, 2] }, slots);
+        world.push_to_team_slot(pool_id, 0, 3);
+        assert_eq!(world.check_cut(pool_id, &[2, 3]), expected);
+    }
+}
+
+/// Teams 0 and 1 have payloads 1 and 2, and a waiting rollback deselects both. Node 0 then loses payload 1.
+#[test]
+fn only_a_payload_that_the_last_version_had_shows_its_deselection_by_its_absence() {
+    for (last_numbers, expected) in [(&[2][..], None), (&[1, 2], Some(Check::AtomicRollback))] {
+        let (mut world, pool_id) = World::start_with_pool();
+        [(0, 1), (1, 2)].into_iter().for_each(|it| world.push_to_team_slot(pool_id, it.0, it.1));
+        world.scenario.merge_time = LONG_MERGE_TIME;
+        world.roll_back(pool_id, &[], Default::default());
+        let file = world.get_process(0).unwrap().get_file(Hash([1; 32])).unwrap();
+        let event = Event::FileScanned { file, valid_chunks: None, has_io_error: false };
+        world.deliver_event(0, event);
+        world.hosts[0].disk.last_versions.insert(pool_id, create_set(last_numbers));
+        let job = MergeJob { is_partial: false, ..world.create_partial_job(pool_id, &[2]) };
+        assert_eq!(world.check_slots(0, &job).err().map(|(check, _)| check), expected);
+    }
 }
