@@ -9,7 +9,7 @@ The verdicts describe the checks as reviewed, before any tightening. Changes of 
 | `fd1bd3fe`, `e79f0cad` | `tells_the_parent_however_similar_the_runs_are`, the accepted checkpoints, now `excludes_a_version_that_the_checkpoint_has_little_of` | **Too loose** | For 40 runs, `shared` fell from 1.0 and 2.0 to 0.1, and for 3 runs from 1.0 to 0.5. The rule permits refusing an ambiguous checkpoint, but no test records the removed cases. With 40 runs, a run's own next checkpoint has a slope of 0.25 at 0.1, 0.77 at 0.3 and 0.98 at 1.0, and 0.75 refuses it. So the brief's 40 teams may need `--parent` at each unmarked push. Keep the old cases as an expected failure, and list the refusal as a known issue | `excludes_a_version_however_similar_the_runs_are` has the cases with 40 runs, as an expected failure: first and next checkpoints are all ambiguous. The case with 3 runs passes, and is restored |
 | `fd1bd3fe` | The harness's `run_write_command`, and so `the_push_command_gives_the_expected_ids_and_model_for_adapters_and_checkpoints` | **Too loose** | Every first checkpoint gets `--parent base`, also in a pool without a retraction, where the rule does not ask for it. Those pushes skip the parent search, so the harness misses its false refusals, and its time. Pass the flag only once a retraction has been requested | In part: a serial load without slots omits the flag until its first retraction. A timed load keeps it, since a retraction may start during a push. So does split mode, where another process may have sent one |
 | `f1158e8f` | `test_a_running_job_pushes_nothing_to_a_pool_that_has_taken_the_name` | **Too loose** | The new base is perturbed, so the original input, a pool re-created from the job's start, is no longer tested. A comment says that the push is then accepted, and nothing here checks its delta. Add that input as a parameter, and assert that the delta is only the job's own training, or that the push is refused | `test_a_running_job_adds_no_other_training_to_a_pool_that_is_created_again` has that input. A full checkpoint adds only its training, and an adapter is refused |
-| `1c73b85c` | Oracle, `RetractedLinkWithheld` | **Too loose** | The rule permits sending a link to a member that needs it for a live dependent. The oracle looks only at the sender, which normally has a dependent, since that is why it keeps the link. So sending it to any peer passes, as does a dependent that is purged. The new test has to delete the dependent by hand. Pass the receiver to `check_sent_chunk`, and require that it holds or fetches an unremoved dependent | Not tightened. That check failed 1 of 300 seeds: in 981300015, a node sends the link to a peer that lacks the retraction, and neither holds nor fetches a live dependent. The sender decides by its own records alone, so this needs a change of the product |
+| `1c73b85c` | Oracle, `RetractedLinkWithheld` | **Too loose** | The rule permits sending a link to a member that needs it for a live dependent. The oracle looks only at the sender, which normally has a dependent, since that is why it keeps the link. So sending it to any peer passes, as does a dependent that is purged. The new test has to delete the dependent by hand. Pass the receiver to `check_sent_chunk`, and require that it holds or fetches an unremoved dependent | Not tightened. That check failed 1 of 300 seeds: in 981300015, a node sends the link to a peer that lacks the retraction, and neither holds nor fetches a live dependent. The sender decides by its own records alone, so this needs [a change of the product](bugs/retracted-link-reaches-uninformed-peer.md) |
 | `b962f8b9` | Oracle, `is_slot_error_true` | **Too loose** | The new `UnobservedRollback` reaches `_ => true`, so the simulation accepts it for any slot write, without a rollback. Add an arm that requires a stored write to the rollback slot which the request's heads lack | The arm compares the request's heads with the last write of the rollback slot. A test has a false error |
 | `f1158e8f` | Oracle, `is_ancestor_error_true`; clients treat both ancestor errors as final | **Too loose** | It checks that an ancestor restricts the contribution in the error, but not that the request has that contribution. So the refusal of an unrelated write passes. No test shows that it can fail. Compare the id or payload with the request's, and add a test with a false error | The payload must be the request's, which has a unit test. The defect `ReturnFalseAncestorError` gives both false errors |
 | `4d7f12e8` | Oracle, `has_unpurged_creation` | **Too loose** | It trusts the purge's own list. A purge that omits a creation which its node had stored keeps the base for good, and also exempts the pool from `has_purged_all_records`. Only directed tests would notice. Require that the list has each creation that the entry node had stored when the request began | `check_purged_creations` requires each such creation in the list or in a stored purge. A test has an empty list |
