@@ -65,7 +65,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | upgrade_cancels_admin_write | A deactivation cancels an admin's concurrent write at a node of d9e2014f | [No fix](../docs/reference/slots.md#partitions): that record names no role. This release does not link with such a node |
 | digest_rollback_takes_stale_slots | After a restart, a rollback by digest restores earlier slots, so a run's next checkpoint counts beside its predecessor | [Open](bugs/restart-forgets-slots-of-digest.md): `restart_forgets_slots_of_digest` |
 | replaces_takes_all_inactive_slots | `--replaces` takes every slot of a target that is inactive in all | [Design](../docs/reference/slots.md): only clocks order the writes of different slots. `--slot` names one |
-| channel_resolves_to_nothing | In seed 945509372, a served channel resolves to no version | [Open](bugs/failing-seeds-of-740d9087.md), without a test |
+| channel_resolves_to_nothing | In seed 945509372, a served channel resolves to no version | [Fixed](bugs/failing-seeds-of-740d9087.md) in the oracle, which required a move that the channel had left: `a_restored_channel_must_serve_its_held_version_unless_it_had_moved_on` |
 | entry_node_lacks_own_write | A node denies a write that it has acknowledged | [Fixed](bugs/entry-node-lacks-own-write.md): `entry_node_lacks_own_write` |
 | lockfile_differs_from_output | A kill leaves the old lockfile beside the new model | [Fixed](bugs/lockfile-differs-from-output.md): `a_killed_pull_leaves_no_lockfile_that_silently_names_another_version` |
 | log_lists_unserved_version | After a kill, `log` lists one version that was not served | [No fix](durable-history.md): an fsync and a publication are not atomic, and the other order loses a served version. Its manifest and hash are right |
@@ -90,7 +90,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | fleets_with_one_key_still_mix | Fleets with one key share tokens, and a fleet without a write joins another | [Design](../docs/reference/keys.md#the-cluster-key) for tokens. [No fix](fleet-identity.md#limits) for the join: it equals a wiped region. Peers without an identity [no longer link](formats-of-wire-7.md) |
 | stale_nodes_accept_revoked_token | Stale, cut-off nodes accept a revoked token | No fix, as for stale_majority_serves_retracted. An expiry is a time, and so needs a clock |
 | policy_bypass_by_concurrency | Concurrent pushes exceed `--max-live`, and a policy does not cross a partition | Open on a connected fleet: `simultaneous_pushes_exceed_max_live`. [No fix](../docs/reference/governance.md#policies) across a partition while both sides accept writes |
-| writer_scores_own_promotion | A team meets a requirement with its own score | [Fixed](bugs/writer-scores-own-promotion.md) for another author's key: `a_team_writes_no_key_of_another_author`. [An unset key](bugs/team-locks-evaluator-out-of-score.md) is in `team_locks_evaluator_out_of_score` |
+| writer_scores_own_promotion | A team meets a requirement with its own score | [Fixed](bugs/team-locks-evaluator-out-of-score.md) once another author has scored the version: `a_requirement_needs_the_score_of_each_team_or_that_of_an_admin`. That a team's own score counts until then is [design](../docs/reference/audit.md#requirements) |
 | co_owner_defeats_team_removal | The removal of both owners leaves a contribution live | [Fixed](bugs/co-owner-defeats-team-removal.md): `the_removal_of_each_owner_deactivates_a_shared_contribution`. That one owner keeps it is [design](../docs/reference/governance.md#removing-a-team) |
 | retracted_bytes_stay_readable | A running download continues for 60 s | [Design](../docs/reference/versions.md#downloads-during-a-retraction): frequent retractions would otherwise end every long download |
 | retracted_bytes_stay_on_disk | A retracted link stays until a rebase, and in a backup until the next one | [Design](../docs/reference/retention.md#chains), with an alarm: deleting it would lose a live payload |
@@ -119,7 +119,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | disk_stall_refuses_late | A stalled machine refuses late | [No fix](../docs/reference/guarantees.md#1-an-acknowledged-write-is-never-lost): a process that does not run cannot answer. [One cause is fixed](bugs/blocked-log-stalls-writes.md): `blocked_log_stalls_writes` |
 | healthy_write_refused | A write is refused if its replicas are silent for seconds | [No fix](write-timeouts.md) beside a refusal within 5 s: slow replicas are as silent as cut-off ones. A retry is safe |
 | quorum_search_is_slow | A node that reaches 2 of 1,000 members refuses writes for about 30 s | [Design](bugs/quorum-search-is-slow.md): a faster search costs more dials in every outage |
-| mass_join_exceeds_link_limit | In a join of 1,000 nodes, one has 280 links | [Open](bugs/mass-join-exceeds-simulated-link-limit.md), without a test |
+| mass_join_exceeds_link_limit | In a join of 1,000 nodes, one has 280 links | [Design](bugs/mass-join-exceeds-simulated-link-limit.md) while its region is small: `the_first_member_of_a_region_has_many_links_only_until_the_others_have_joined` |
 | writes_after_large_rollbacks_impossible | Large rollbacks and forks, and some writes after two large rollbacks, give `too_large` | Design for [rollbacks](../docs/reference/slots.md#rollback) and [forks](../docs/reference/forks.md#forks). [Open](bugs/write-after-two-large-rollbacks-fails.md) for the later writes; `write_after_two_large_rollbacks_fails` accepts the refusal |
 | team_deactivation_blocked | `deactivate --team` waits or gives `disk_full` | [Design](../docs/reference/slots.md#states): it stores its payloads on 3 nodes. A retraction needs no space |
 | short_listings_overloaded | A burst of listings gets `overloaded` | [Open](bugs/short-listings-are-refused-in-burst.md): `short_listings_are_refused_in_burst` |
