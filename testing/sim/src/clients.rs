@@ -35,6 +35,9 @@ impl Attempt {
 
 impl World {
     pub fn send_request(&mut self, node: usize, request: WriteRequest, retry_count: u32) {
+        let is_unpaused = self.scenario.has_unpaused_retractions
+            && matches!(request, WriteRequest::Retract { .. });
+        let node = if is_unpaused { 0 } else { node };
         self.write_trace(Some(node), format_args!("client sends {request:?}"));
         let attempt = Attempt { node, request, retry_count, first_byte_time: self.now };
         let Some(process) = self.get_process(node) else { return self.retry_attempt(attempt) };

@@ -63,6 +63,9 @@ pub struct Scenario {
     pub chained_upload_share: f64,
     /// Whether one node computes wrong thresholds in each decoding.
     pub has_faulty_verifier: bool,
+    /// Whether node 0 takes every retraction and delays none, like a node of the previous release. It gets no
+    /// pause from its peers, and merges too fast to need one itself.
+    pub has_unpaused_retractions: bool,
     pub faults: Vec<Fault>,
     pub mean_fault_gap: Duration,
     /// Whether the nodes start with the previous release, and are upgraded during the workload.
@@ -310,6 +313,7 @@ impl Scenario {
             },
             encoded_upload_share: choose_option(rng, &[0.0, 0.5, 0.9]),
             has_faulty_verifier: seed % 5 == 4,
+            has_unpaused_retractions: false,
             chained_upload_share: [0.0, 0.4, 0.0, 0.95][(seed % 4) as usize],
             has_upgrade: seed % 7 == 6,
             is_scale_test: false,
@@ -381,6 +385,7 @@ impl Scenario {
             encoded_upload_share: 0.0,
             chained_upload_share: 0.0,
             has_faulty_verifier: false,
+            has_unpaused_retractions: false,
             faults: Vec::new(),
             mean_fault_gap: Duration::from_secs(10),
             retention: RetentionConfig::default(),

@@ -248,10 +248,11 @@ fn the_oracle_reports_each_deliberate_defect_of_slots_and_channels() {
     assert_eq!(unreported, []);
 }
 
-/// Retractions hit most merges, and an fsync sometimes takes more than 1 s.
+/// Retractions that no pause delays hit most merges, and an fsync sometimes takes more than 1 s.
 fn create_outpaced_scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
     Scenario {
         merge_time: Duration::from_secs(2),
+        has_unpaused_retractions: true,
         mean_write_gap: Duration::from_millis(100),
         sync_time: Duration::from_millis(20),
         disk_stall_probability: 0.02,

@@ -143,7 +143,9 @@ impl World {
         if self.plan_sharing(node, &job) {
             return self.start_shared_merge(node, key, job);
         }
-        let typical = self.scenario.merge_time + self.faults.get_condition(node).merge_delay;
+        let speedup = if self.scenario.has_unpaused_retractions && node == 0 { 100 } else { 1 };
+        let typical =
+            self.scenario.merge_time / speedup + self.faults.get_condition(node).merge_delay;
         let duration = typical.mul_f64(self.rng.random_range(0.5..1.5));
         let merge = move |world: &mut Self| world.compute_version(node, &job);
         self.run_disk_work(node, duration, merge, move |world, result| {

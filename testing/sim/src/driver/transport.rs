@@ -152,6 +152,12 @@ impl World {
         {
             return;
         }
+        if self.scenario.has_unpaused_retractions
+            && peer == 0
+            && matches!(message, Message::RetractionPause { .. })
+        {
+            return;
+        }
         let size = if self.scenario.is_decoding {
             let mut bytes = Vec::with_capacity(128);
             message.encode(&mut bytes);
