@@ -56,7 +56,7 @@ impl World {
     pub(super) fn observe_late_retractions(&mut self, node: usize) {
         let now = self.now;
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
-        if observation.get_oldest_queue_time().is_some_and(|time| now >= time + MIN_LATE_TIME) {
+        if observation.queue_times.values().any(|time| now >= *time + MIN_LATE_TIME) {
             let queued = observation.queued_records.iter();
             let retractions =
                 queued.filter(|(_, (_, record))| decode_removed_tag(record).is_some());
@@ -72,5 +72,36 @@ impl World {
                 .iter()
                 .any(|it| process.observation.has_late_retraction(pool_id, it))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_protocol::Event;
+
+    use super::*;
+    use crate::oracle::errors::tests::create_fleet;
+
+    #[test]
+    fn a_retraction_is_late_behind_a_duplicate_record_only_until_the_disk_has_answered_that() {
+        for (is_answered, expected_count) in [(false, 1), (true, 0)] {
+            let (mut world, payload_hash) = create_fleet();
+            let (pool_id, _) = world.oracle.ledger.iter_pools().next().unwrap();
+            let [duplicate, retraction] = [0, 1].map(|revision| {
+                let team = String::new();
+                Record::new(1, &Operation::Retract { pool_id, payload_hash, revision, team })
+            });
+            let (now, duplicates) = (world.now, vec![duplicate]);
+            let observation = &mut world.get_process(0).unwrap().observation;
+            observation.ledger.apply_record(&duplicates[0]);
+            observation.record_queued_records(&duplicates, now - MIN_LATE_TIME);
+            if is_answered {
+                world.observe_event(0, &Event::RecordsStored(duplicates));
+            }
+            world.get_process(0).unwrap().observation.record_queued_records(&[retraction], now);
+            world.observe_late_retractions(0);
+            let observation = &world.get_process(0).unwrap().observation;
+            assert_eq!(observation.late_retractions.len(), expected_count);
+        }
     }
 }

@@ -209,6 +209,8 @@ pub(crate) struct Observation {
     unstored_records: BTreeMap<Hash, Record>,
     /// The new records that the disk has not answered, with the time at which it got each.
     queued_records: BTreeMap<Hash, (Duration, Record)>,
+    /// By id, when the disk got each record that it has not answered, including those that it had stored before.
+    queue_times: BTreeMap<Hash, Duration>,
     /// The retractions that were in `queued_records` while one of those was late, until they are stored.
     late_retractions: BTreeMap<Hash, Record>,
     /// Whether the disk was full for a record, and not all of those records have been stored since.
@@ -326,6 +328,7 @@ impl World {
         let Some(Process { observation, .. }) = self.get_process(node) else { return };
         observation.unstored_records.remove(record.get_id());
         observation.queued_records.remove(record.get_id());
+        observation.queue_times.remove(record.get_id());
         observation.late_retractions.remove(record.get_id());
         observation.lacks_record_space &= !observation.unstored_records.is_empty();
         let list_pool_ids =

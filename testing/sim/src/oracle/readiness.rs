@@ -17,6 +17,9 @@ pub(super) const MIN_LATE_TIME: Duration = Duration::from_secs(1);
 
 impl Observation {
     pub fn record_queued_records(&mut self, records: &[Record], now: Duration) {
+        for record in records {
+            self.queue_times.entry(*record.get_id()).or_insert(now);
+        }
         let new = records.iter().filter(|record| !self.ledger.has_record(record));
         self.queued_records.extend(new.map(|record| (*record.get_id(), (now, record.clone()))));
     }
@@ -31,7 +34,10 @@ impl Observation {
     }
 
     pub(super) fn record_storage_failure(&mut self, records: &[Record]) {
-        records.iter().for_each(|record| _ = self.queued_records.remove(record.get_id()));
+        for record in records {
+            self.queued_records.remove(record.get_id());
+            self.queue_times.remove(record.get_id());
+        }
         let missing = records.iter().filter(|record| !self.ledger.has_record(record));
         self.unstored_records.extend(missing.map(|record| (*record.get_id(), record.clone())));
     }
