@@ -4,3 +4,4 @@
 - **Cause:** Entry nodes now delay a stream of retractions until every node has merged. A node of the previous release does not, so the withdrawal is still needed.
 - **Fix:** The scenario has `has_unpaused_retractions`: node 0 takes every retraction, and never pauses. The seeds, the limits and the assertions are unchanged.
 - **Test:** That test, and `the_oracle_reports_missing_and_needless_withdrawals`, which injects five defects into the same scenario.
+  Its case of a slow disk now has a disk that refuses records, since a node publishes a retraction that its disk is only late with.

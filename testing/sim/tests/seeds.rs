@@ -274,7 +274,8 @@ fn a_node_that_retractions_outpace_withdraws_its_version_and_publishes_in_a_gap(
 fn the_oracle_reports_missing_and_needless_withdrawals() {
     let cases = [
         (Defect::IgnoreWithdrawal, "is outpaced", &[][..]),
-        (Defect::IgnoreWithdrawal, "with an unstored retraction", &[Fault::SlowDisk]),
+        // A disk that is only slow needs no withdrawal, since its node publishes the retraction.
+        (Defect::IgnoreWithdrawal, "with an unstored retraction", &[Fault::ExhaustedReserve]),
         (Defect::StayWithdrawn, "has not published", &[]),
         (Defect::WithdrawEarly, "which it can serve", &[]),
         (Defect::WithdrawForLateRecord, "which it can serve", &[]),
@@ -282,8 +283,8 @@ fn the_oracle_reports_missing_and_needless_withdrawals() {
     let is_unreported = |&(defect, text, faults): &(Defect, &str, &[Fault])| {
         !(0..50).any(|seed| {
             let mut scenario = create_outpaced_scenario(seed, faults.to_vec());
-            // With long merges, the run would end at an outpaced node before a disk is slow enough.
-            if faults.contains(&Fault::SlowDisk) {
+            // With long merges, the run would end at an outpaced node before a disk refuses a record.
+            if faults.contains(&Fault::ExhaustedReserve) {
                 scenario.merge_time = Duration::from_millis(30);
             }
             let result = run_scenario(Scenario { defect: Some(defect), ..scenario }, None);
