@@ -422,6 +422,29 @@ def test_refuses_a_cache_from_before_the_first_follower(create_module_pool, modu
         pool.push_delta()
 
 
+class ModeCache(torch.nn.Linear):
+    """`train()` clears the cache, or with `is_rebuilt` computes it again."""
+
+    def __init__(self, is_rebuilt):
+        super().__init__(4, 4)
+        self.is_rebuilt, self.matrix = is_rebuilt, None
+
+    def train(self, mode=True):
+        self.matrix = self.weight * 2 if self.is_rebuilt and not mode else None
+        return super().train(mode)
+
+    def forward(self, inputs):
+        if self.matrix is None:
+            self.matrix = self.weight * 2
+        return inputs @ self.matrix
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_accepts_an_earlier_cache_that_train_resets(create_module_pool, is_rebuilt):
+    pool = create_module_pool(lambda: ModeCache(is_rebuilt))
+    check_updates(pool, lambda model: model(INPUTS), is_warm=True)
+
+
 @pytest.mark.filterwarnings("ignore:.*deprecated")
 @pytest.mark.parametrize("layer_type", [torch.nn.LSTM, torch.nn.GRU, torch.nn.LSTMCell])
 def test_refuses_a_quantized_recurrent_layer(create_module_pool, layer_type):

@@ -308,3 +308,40 @@ def test_an_adapted_embedding_of_the_pulled_base_needs_no_parent(module_name, cl
     callback = run_epochs(client, pool, model, "run/checkpoint-2")
     model = peft.PeftModel.from_pretrained(load_model(), "run/checkpoint-4")
     assert_pool_has(client, pool, callback.results[4], model)
+
+
+def test_a_restart_ignores_the_tensors_that_no_checkpoint_saves(client, pool):
+    sizes = {"layers": 1, "ffn_dim": 16, "attention_heads": 2}
+    sizes = {f"{part}_{name}": it for part in ("encoder", "decoder") for name, it in sizes.items()}
+    config = transformers.MarianConfig(
+        vocab_size=64, d_model=16, pad_token_id=0, decoder_start_token_id=0, **sizes
+    )
+    transformers.MarianMTModel(config).save_pretrained("marian")
+    pool = client.create_pool(f"{pool}-b", "marian", strategy="task_arithmetic").pool
+
+    def create_model():
+        return transformers.MarianMTModel.from_pretrained("marian").requires_grad_()
+
+    run_epochs(client, pool, create_model(), num_train_epochs=2)
+    assert 4 in run_epochs(client, pool, create_model(), "run/checkpoint-2").results
+
+
+@pytest.mark.parametrize("adapter_name", ["mlp", "model"])
+def test_resumes_an_adapter_that_has_the_name_of_a_module(adapter_name, client, pool):
+    def create_model():
+        config = peft.LoraConfig(r=2, target_modules=["up_proj"])
+        return peft.get_peft_model(load_model(), config, adapter_name=adapter_name)
+
+    run_epochs(client, pool, create_model(), num_train_epochs=2)
+    assert 4 in run_epochs(client, pool, create_model(), "run/checkpoint-2").results
+
+
+def test_a_run_for_a_fork_keeps_the_mark_of_the_shared_base(client, pool):
+    push_other_delta(client, pool)
+    pool = client.fork_pool(pool, f"{pool}-next", fold=True, wait="fleet").pool
+    digest = client.pull(pool, "start").set_digest
+    fork = client.fork_pool(pool, f"{pool}-b", strategy="ties", density=0.5, wait="fleet").pool
+    model = load_model("start")
+    run_epochs(client, fork, model, num_train_epochs=2)
+    assert model.config._mergemesh_version == digest
+    client.push(pool, "run/checkpoint-2", checkpoint=True, slot="run")

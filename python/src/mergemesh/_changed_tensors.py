@@ -23,6 +23,7 @@ from mergemesh._peft import (
     is_sharded,
     iterate_base_tensors,
     list_active_adapters,
+    list_adapter_parameters,
 )
 from mergemesh._pretrained import (
     DIGEST_PREFIX_PATTERN,
@@ -95,11 +96,11 @@ def _create_shard_error(name: str, cause: str) -> InvalidInputError:
 
 def compute_adapter_checksums(model: Any) -> tuple[int, ...]:
     """Return a checksum of each readable parameter of the active adapters."""
-    adapters = set(list_active_adapters(model))
     return tuple(
         compute_checksum(value)
-        for name, value in model.named_parameters()
-        if not adapters.isdisjoint(name.split(".")) and is_readable(value)
+        for adapter in list_active_adapters(model)
+        for _, value in list_adapter_parameters(model, adapter)
+        if is_readable(value)
     )
 
 

@@ -279,10 +279,11 @@ def _has_computed_data(value: Any) -> bool:
     return not isinstance(value, _KEY_TYPES)
 
 
-def _clear_lazy_attributes(path: str, module: Any) -> None:
+def _clear_lazy_attributes(path: str, module: Any, previous_attributes: Mapping[str, Any]) -> None:
     """Handle the values that `forward` stores and reads, and that the constructor does not compute.
 
     A server may have set such a value, so it is discarded only if an earlier follower saw it unset.
+    One that differs from `previous_attributes` was rebuilt by `train()`.
     """
     uses, attributes = _find_attribute_uses(module.__class__), _get_attributes(module)
     if not (names := (uses.stored_values.keys() | uses.filled_names) & attributes.keys()):
@@ -292,7 +293,8 @@ def _clear_lazy_attributes(path: str, module: Any) -> None:
     cache_names = [
         name
         for name in sorted(names & uses.read_names)
-        if _has_computed_data(attributes[name])
+        if attributes[name] is previous_attributes.get(name)
+        and _has_computed_data(attributes[name])
         and not _has_computed_data(initial_values.get(name, ()))
     ]
     if cache_names and module not in _followed_modules:
@@ -308,10 +310,11 @@ def _clear_lazy_attributes(path: str, module: Any) -> None:
             delattr(module, name)
 
 
-def _clear_initial_caches(model: Any) -> None:
+def _clear_initial_caches(model: Any, previous_attributes: Mapping[int, Mapping[str, Any]]) -> None:
     """Discard the tensors that requests before `follow_model` have stored, or refuse `model`.
 
     In a transformers model, they are in attributes that the constructor leaves `None` or empty.
+    `previous_attributes` has those of each module, by its id, before the calls of `train()`.
     """
     create_skeleton, checked_ids = functools.cache(_create_skeleton), set()
     owners = [it for it in model.modules() if hasattr(type(it), "base_model_prefix")]
@@ -331,7 +334,7 @@ def _clear_initial_caches(model: Any) -> None:
         if id(module) not in checked_ids and not type(module).__module__.startswith(
             "transformers."
         ):
-            _clear_lazy_attributes(path, module)
+            _clear_lazy_attributes(path, module, previous_attributes.get(id(module), {}))
     _followed_modules.update(modules.values())
 
 
@@ -344,7 +347,11 @@ class DerivedState:
     def __init__(self, model: Any, check_write: Callable[[Any], None]) -> None:
         self._model, self._check_write = model, check_write
         self.check_managers()
-        _clear_initial_caches(model)
+        modules = _list_python_modules(model).values()
+        previous_attributes = {id(module): _get_attributes(module) for module in modules}
+        self._clear_declared_caches()
+        _clear_initial_caches(model, previous_attributes)
+        # That may have discarded a cache that `eval()` builds.
         self._clear_declared_caches()
         self._snapshots = {
             name: _ModuleSnapshot(module) for name, module in _list_python_modules(model).items()

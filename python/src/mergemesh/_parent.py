@@ -178,7 +178,7 @@ def check_rank_versions(
     raise InvalidInputError("invalid_parameter", message)
 
 
-def _is_mark_of_start(mark: str | None, start: StartModel, target: PushTarget) -> bool | None:
+def is_mark_of_start(mark: str | None, start: StartModel, target: PushTarget) -> bool | None:
     """Return `None` without a `mark` of the pool or an ancestor. A base has several digests."""
     try:
         return None if mark is None else target.fetch_start(mark).set_digest == start.set_digest
@@ -205,7 +205,7 @@ def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget)
     is_digest = DIGEST_PREFIX_PATTERN.fullmatch(name) and start.set_digest.startswith(name)
     if is_digest or mark == start.set_digest:
         return match
-    is_confirmed = start.is_declared and _is_mark_of_start(mark, start, target)
+    is_confirmed = start.is_declared and is_mark_of_start(mark, start, target)
     if is_confirmed is None:
         # `base` names another model in each round, and differing weights may be of an earlier one.
         has_other_weights = match == WeightMatch.NONE and weights.has_readable_tensors()

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 from typing import Any
 
 from mergemesh._errors import InvalidInputError
@@ -47,19 +48,28 @@ def is_factor(name: str) -> bool:
     return ".lora_" in name and ".lora_magnitude" not in name
 
 
-def _list_adapter_parameters(model: Any, adapter: str) -> list[tuple[str, Any]]:
-    return [(name, it) for name, it in model.named_parameters() if adapter in name.split(".")]
+def list_adapter_parameters(model: Any, adapter: str) -> list[tuple[str, Any]]:
+    """PEFT keeps them under the key `adapter` of dictionaries. A module may have that name too."""
+    from torch.nn import ModuleDict, ParameterDict
+
+    segment_pairs = {
+        (path.rpartition(".")[2], adapter)
+        for path, module in model.named_modules()
+        if isinstance(module, ModuleDict | ParameterDict) and adapter in module
+    }
+    parameters = model.named_parameters()
+    return [it for it in parameters if not segment_pairs.isdisjoint(pairwise(it[0].split(".")))]
 
 
 def _has_absolute_values(model: Any, adapter: str) -> bool:
-    names = (name for name, _ in _list_adapter_parameters(model, adapter))
+    names = (name for name, _ in list_adapter_parameters(model, adapter))
     has_biases = getattr(model.peft_config[adapter], "bias", "none") != "none"
     return has_biases or not all(map(is_factor, names))
 
 
 def _is_trained(model: Any, adapter: str) -> bool:
     """The usual initializations set one factor to zero. Any other counts as a training."""
-    entries = _list_adapter_parameters(model, adapter)
+    entries = list_adapter_parameters(model, adapter)
     factors = (it for name, it in entries if re.search(r"\.lora_(B|embedding_A)\.", name))
     return any(not it.is_meta and get_local_value(it).any() for it in factors)
 
@@ -120,7 +130,7 @@ def _has_initial_orthogonal_factors(model: Any, adapter: str) -> bool:
     """That initialization sets both factors to nonzero values whose product is zero."""
     if getattr(model.peft_config[adapter], "init_lora_weights", None) != "orthogonal":
         return False
-    names = (name for name, _ in _list_adapter_parameters(model, adapter))
+    names = (name for name, _ in list_adapter_parameters(model, adapter))
     layers = (it for it in model.modules() if adapter in getattr(it, "lora_B", ()))
     return (
         not _has_absolute_values(model, adapter)

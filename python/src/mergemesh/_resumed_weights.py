@@ -12,10 +12,16 @@ from typing import Any
 
 from safetensors import safe_open
 
-from mergemesh._changed_tensors import compare_with_files, is_readable
+from mergemesh._changed_tensors import compare_with_files, is_readable, list_unsaved_names
 from mergemesh._errors import InvalidInputError
 from mergemesh._model_weights import RankWeights, list_rank_weights
-from mergemesh._peft import find_adapted_model, get_active_adapter, is_factor, is_sharded
+from mergemesh._peft import (
+    find_adapted_model,
+    get_active_adapter,
+    is_factor,
+    is_sharded,
+    list_adapter_parameters,
+)
 from mergemesh._pretrained import RemoteShard, StoredTensors
 from mergemesh._wrapped_model import find_loaded_model
 
@@ -50,7 +56,8 @@ def _list_unrestored_model_names(
             for name in comparison.changed_names
             if name in comparison.compared_names or not _is_shard(tensors[name])
         }
-    return names
+    # No checkpoint and no push has these.
+    return {name for name in names if not name.endswith(list_unsaved_names(loaded_model))}
 
 
 def _is_shard(value: Any) -> bool:
@@ -67,8 +74,8 @@ def _list_unrestored_adapter_names(model: Any, checkpoint: Path) -> set[str]:
         stored = StoredTensors([("", file)])
         return {
             name
-            for name, value in model.named_parameters()
-            if adapter in name.split(".") and not is_factor(name) and is_readable(value)
+            for name, value in list_adapter_parameters(model, adapter)
+            if not is_factor(name) and is_readable(value)
             if value.numel() and not stored.has_tensor(name, value)
         }
 

@@ -21,6 +21,7 @@ from mergemesh._parent import (
     PARENT_FILE_NAME,
     delete_version_mark,
     get_version_mark,
+    is_mark_of_start,
     set_version_mark,
 )
 from mergemesh._peft import (
@@ -292,7 +293,7 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         # The `Trainer` does not restore the config, whose mark may be that of a later pull.
         # In a later round, trained weights need the mark of the base for their next run.
         is_later_round = finder.bases is not None and finder.bases.has_earlier_base()
-        needs_mark = is_resumed or (is_later_round and self._start.is_confirmed)
+        needs_mark = is_resumed or (is_later_round and self._lacks_base_mark(model, parent))
         start_digest = self._start.get_digest(finder.bases) if needs_mark else None
         if mark := self._find_parent_digest() or start_digest:
             set_version_mark(find_loaded_model(model), mark)
@@ -300,6 +301,13 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
             delete_version_mark(find_loaded_model(model))
         if parent is None and adapted_model is None:
             self._wrapped_version = find_wrapped_version(model, self._create_target())
+
+    def _lacks_base_mark(self, model: Any, parent: StartModel | None) -> bool:
+        """Any digest of the base is its mark. An ancestor does not know that of a fork."""
+        if parent is None or not parent.is_base:
+            return False
+        mark = get_version_mark(find_loaded_model(model))
+        return not is_mark_of_start(mark, parent, self._create_target())
 
     def _find_parent_digest(self) -> str | None:
         """Return the version that this callback subtracts, or else another, unless it is a base."""
