@@ -5,7 +5,7 @@
 use std::{
     collections::{HashMap, HashSet},
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, BufRead, BufReader, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
@@ -129,6 +129,12 @@ impl ProgressLog {
         if !path.exists() {
             replace_file(path, self.pool.as_bytes(), 0o666)?;
         }
+        let mut pool = Vec::new();
+        BufReader::new(File::open(path)?).read_until(b'\n', &mut pool)?;
+        // A later follower of another pool has taken over the output.
+        if ![b"", self.pool.as_bytes()].contains(&pool.trim_ascii_end()) {
+            return Ok(());
+        }
         // The line break comes first, and so ends a truncated line.
         let lines = entries.iter().map(|(key, sequence)| format!("\n{key} {sequence}"));
         let open_file = || File::options().append(true).open(path);
@@ -148,6 +154,22 @@ impl ProgressLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn appends_nothing_to_the_file_of_another_pool() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = |pool: &str| {
+            ProgressLog::open(&directory.path().join("model"), true, pool.into()).unwrap()
+        };
+        let (mut old_log, ids) = (open_log("old"), HashSet::new());
+        open_log("new").raise_sequences(vec![("key".into(), 1)]).unwrap();
+        let retracted = [Hash::hash_bytes(b"1")];
+        old_log.add_retractions(&retracted, &ids).unwrap();
+        old_log.reload_entries().unwrap();
+        assert_eq!(old_log.list_retracted(&ids), retracted);
+        assert_eq!(open_log("new").list_retracted(&ids), []);
+        assert_eq!(open_log("new").get_sequence("key"), Some(1));
+    }
 
     #[test]
     fn belongs_to_one_output_of_one_pool() {
