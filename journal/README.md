@@ -188,6 +188,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Review of replaced checks](review-of-replaced-checks.md)
 - [Review of replaced checks for wire 7](review-of-replaced-checks-for-wire-7.md)
 - [Review of replaced checks for slow members and guards](review-of-replaced-checks-for-slow-members-and-guards.md)
+- [Review of replaced checks for limits](review-of-replaced-checks-for-limits.md)
 - [The baseline](baseline.md)
 - [Benchmarks on hundreds of machines](large-benchmarks.md)
 - [Earlier benchmarks](earlier-benchmarks.md)
