@@ -502,6 +502,58 @@ def test_accepts_a_full_fine_tune_that_repeats_its_folded_update(admin, client, 
         pool = admin.fork_pool(pool, f"{pool}-{index}", fold=True, wait="fleet").pool
 
 
+def create_large_pool(admin, name, dtype=torch.float32):
+    """The matrices of its base have 128 rows, which suffice to tell the rank of a delta."""
+    config = load_model("base").config
+    config.hidden_size, config.head_dim, config.vocab_size = 128, 64, 128
+    AutoModelForCausalLM.from_config(config).to(dtype).save_pretrained("large")
+    return admin.create_pool(name, "large", strategy="average").pool
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_accepts_a_partial_fine_tune_that_repeats_its_folded_update(dtype, admin, client, pool):
+    pool = create_large_pool(admin, f"partial-update-{dtype.itemsize}", dtype)
+    update = 1e-3 * torch.randn(128, 128)
+    for index in range(2):
+        model = load_model(admin.pull(pool, "next").path.parent)
+        model.lm_head.weight.data += update
+        model.save_pretrained("step")
+        client.push(pool, "step", checkpoint=True, slot="run", wait="fleet")
+        pool = admin.fork_pool(pool, f"{pool}-{index}", fold=True, wait="fleet").pool
+
+
+@pytest.mark.parametrize(
+    ("dtype", "options"),
+    [
+        (torch.bfloat16, {}),
+        (torch.float16, {}),
+        (torch.float32, {"modules_to_save": ["down_proj"]}),
+        (torch.float32, {"use_dora": True}),
+        (torch.bfloat16, {"use_dora": True}),
+        pytest.param(
+            torch.float32,
+            {"r": 64},
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the rank is too high to detect"
+            ),
+        ),
+    ],
+)
+def test_refuses_a_restored_adapter_that_is_merged(dtype, options, admin, client, pool):
+    pool = create_large_pool(admin, f"{pool}-large", dtype)
+    config = peft.LoraConfig(target_modules=["q_proj"], **options)
+    model = perturb_parameters(peft.get_peft_model(load_model("large"), config))
+    model.save_pretrained("folded")
+    model.merge_and_unload().save_pretrained("merged")
+    client.push(pool, "merged", checkpoint=True, slot="run", wait="fleet")
+    pool = admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet").pool
+    admin.pull(pool, "next")
+    model = peft.PeftModel.from_pretrained(load_model("next"), "folded", is_trainable=True)
+    perturb_parameters(model, 1e-3).merge_and_unload().save_pretrained("merged")
+    with pytest.raises(mergemesh.InvalidInputError, match="after an earlier training"):
+        client.push(pool, "merged", checkpoint=True, slot="run")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only 4 are sampled")
 def test_refuses_an_adapter_that_is_restored_from_five_rounds_ago(admin, client, pool):
     config = load_model("base").config

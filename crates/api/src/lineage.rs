@@ -19,6 +19,13 @@ pub struct ParentQuery {
     /// As in the push.
     #[schema(value_type = Option<String>)]
     pub replaces: Option<Hash>,
+    /// Whether the input has LoRA factors that must be compared with the team's last folded payload.
+    /// The node then fetches that payload, if only other nodes retain it.
+    #[serde(default)]
+    pub has_unchecked_factors: bool,
+    /// The same for weights, unless the slot has a run that has started from the base.
+    #[serde(default)]
+    pub has_unchecked_weights: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

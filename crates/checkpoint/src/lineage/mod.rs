@@ -3,6 +3,7 @@
 //! Such a checkpoint's delta contains the merged delta once. A delta from the base resembles the
 //! merged one too, since runs learn similar things. `journal/lineage.md` compares the tests.
 
+mod merged_adapter;
 mod regression;
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
@@ -10,8 +11,8 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 use mergemesh_api::TensorSample;
 use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
 
-pub use self::regression::Comparison;
-use crate::names::{has_suffix, is_buffer, is_running_statistic};
+pub use self::{merged_adapter::may_be_merged_adapter, regression::Comparison};
+use crate::names::is_buffer;
 
 const MAX_TENSOR_COUNT: usize = 256;
 const VALUE_COUNT: u64 = 1 << 16;
@@ -132,6 +133,17 @@ impl Sample {
         self
     }
 
+    /// Zeroes all but the fraction `density` of each run's values, those of the largest magnitude.
+    pub fn trim_values(mut self, density: f64) -> Self {
+        for run in self.0.values_mut().filter(|run| !run.values.is_empty()) {
+            let mut magnitudes = Vec::from_iter(run.values.iter().map(|it| it.abs()));
+            let index = ((magnitudes.len() - 1) as f64 * (1.0 - density)) as usize;
+            let threshold = *magnitudes.select_nth_unstable_by(index, f32::total_cmp).1;
+            run.values.iter_mut().filter(|it| it.abs() < threshold).for_each(|it| *it = 0.0);
+        }
+        self
+    }
+
     /// Returns whether the samples fail to exclude that this delta continues the run of the delta `earlier`.
     /// A continuation of an earlier checkpoint of that run has a lower slope, but a high correlation.
     pub fn may_contain(&self, earlier: &Self) -> bool {
@@ -150,21 +162,6 @@ impl Sample {
     }
 }
 
-/// Returns whether a checkpoint's `delta` has the tensors of a merged LoRA adapter: it omits a matrix
-/// of `base`, and changes no vector besides biases and running statistics.
-pub fn may_be_merged_adapter(delta: &Layout, base: &Layout) -> bool {
-    let is_adaptable = |it: &Tensor| {
-        it.shape.len() > 1 || has_suffix(&it.name, "bias") || is_running_statistic(&it.name)
-    };
-    let is_frozen_matrix = |it: &Tensor| {
-        it.shape.len() > 1
-            && it.dtype.to_float().is_some()
-            && !is_buffer(&it.name)
-            && delta.find_tensor(&it.name).is_none()
-    };
-    delta.get_tensors().iter().all(is_adaptable) && base.get_tensors().iter().any(is_frozen_matrix)
-}
-
 /// A checkpoint whose parent is sought.
 pub struct SampledCheckpoint {
     base: Sample,
@@ -180,19 +177,29 @@ fn round_value(dtype: FloatDtype, value: f32) -> f32 {
     dtype.decode_element(bytes)
 }
 
+/// Returns the narrowest type that has most of `values`. The subtraction of the base has rounded the
+/// few values that are far from it.
+fn find_narrowest_dtype(values: &[f32]) -> FloatDtype {
+    let is_exact = |dtype: &FloatDtype| {
+        2 * values.iter().filter(|&&it| round_value(*dtype, it) == it).count() > values.len()
+    };
+    [FloatDtype::BF16, FloatDtype::F16].into_iter().find(is_exact).unwrap_or(FloatDtype::F32)
+}
+
+/// Returns the largest distance between adjacent values of `dtype`, relative to their magnitude.
+fn get_max_step(dtype: FloatDtype) -> f32 {
+    match dtype {
+        FloatDtype::BF16 => 1.0 / 128.0,
+        FloatDtype::F16 => 1.0 / 1024.0,
+        FloatDtype::F32 => f32::EPSILON,
+    }
+}
+
 impl SampledCheckpoint {
     pub fn new(base: Sample, delta: &Sample) -> Self {
         let checkpoint = base.combine_values(delta, |base, delta| base + delta);
-        let values = || checkpoint.0.values().flat_map(|run| &run.values);
-        // The subtraction of the base has rounded the few values that are far from it.
-        let is_exact = |dtype: &FloatDtype| {
-            2 * values().filter(|&&value| round_value(*dtype, value) == value).count()
-                > values().count()
-        };
-        let dtype = [FloatDtype::BF16, FloatDtype::F16]
-            .into_iter()
-            .find(is_exact)
-            .unwrap_or(FloatDtype::F32);
+        let values = checkpoint.0.values().flat_map(|run| &run.values);
+        let dtype = find_narrowest_dtype(&Vec::from_iter(values.copied()));
         Self { delta: Arc::new(base.combine_values(delta, |_, delta| delta)), base, dtype }
     }
 
@@ -213,12 +220,10 @@ impl SampledCheckpoint {
     /// Returns whether nine tenths of the values are within one rounding step of the base's. The
     /// rounding of a merge then hides the correlation with its contributions.
     pub fn is_within_rounding(&self) -> bool {
-        // The largest distance between adjacent values, relative to their magnitude.
-        let max_step: f32 = match self.dtype {
-            FloatDtype::BF16 => 1.0 / 128.0,
-            FloatDtype::F16 => 1.0 / 1024.0,
-            FloatDtype::F32 => return false,
-        };
+        if self.dtype == FloatDtype::F32 {
+            return false;
+        }
+        let max_step = get_max_step(self.dtype);
         let flags = self.base.combine_values(&self.delta, |base, delta| {
             f32::from(delta.abs() <= base.abs() * max_step)
         });

@@ -46,7 +46,7 @@ impl Fit {
     }
 }
 
-fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
+pub(super) fn compute_dot_product(left: &[f64], right: &[f64]) -> f64 {
     left.iter().zip(right).map(|(left, right)| left * right).sum()
 }
 
@@ -66,7 +66,7 @@ fn fit_slope(delta: &[f64], merged: &[f64], instrument: &[f64]) -> Fit {
 }
 
 /// Removes from `vector` its projection on the orthonormal `basis`.
-fn remove_projection(mut vector: Vec<f64>, basis: &[Vec<f64>]) -> Vec<f64> {
+pub(super) fn remove_projection(mut vector: Vec<f64>, basis: &[Vec<f64>]) -> Vec<f64> {
     for unit in basis {
         let coefficient = compute_dot_product(&vector, unit);
         vector.iter_mut().zip(unit).for_each(|(value, unit)| *value -= coefficient * unit);
@@ -75,7 +75,7 @@ fn remove_projection(mut vector: Vec<f64>, basis: &[Vec<f64>]) -> Vec<f64> {
 }
 
 /// Returns what `basis` does not explain of `vector`, unless that is only the error of f32.
-fn find_residual(vector: &[f64], basis: &[Vec<f64>]) -> Option<Vec<f64>> {
+pub(super) fn find_residual(vector: &[f64], basis: &[Vec<f64>]) -> Option<Vec<f64>> {
     let residual = remove_projection(vector.to_vec(), basis);
     let is_distinct =
         compute_dot_product(&residual, &residual) > 1e-10 * compute_dot_product(vector, vector);

@@ -13,7 +13,6 @@ use mergemesh_api::{
 };
 use mergemesh_checkpoint::{
     CONFIG_NAME, CheckpointError, Conversion, ConversionReport, ModelFiles, Source, check_delta,
-    may_be_merged_adapter,
 };
 use mergemesh_client::{BaseReference, Client, ClientError, Freshness, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
@@ -237,17 +236,13 @@ impl Pusher<'_> {
         Ok(Some(PoolBase { reference, layout, reader: reader.clone(), mark, folds }))
     }
 
-    async fn create_fold_check(&self, lineage: &Lineage, upload: &Upload) -> Result<FoldCheck> {
+    async fn create_fold_check(&self, lineage: &Lineage) -> Result<FoldCheck> {
         let MarkCheck { checks_factors, checks_weights, base_mark } = self.mark_check;
         let base = match checks_weights {
             true => self.describe_base(lineage.get_parent(), base_mark).await?,
             false => None,
         };
-        // A full fine-tune has no random factor, so it resembles its folded delta in every round.
-        let delta = upload.get_source().get_layout();
-        let may_be_adapter = self.source.is_adapter()
-            || base.as_ref().is_some_and(|it| may_be_merged_adapter(delta, &it.layout));
-        Ok(FoldCheck { may_have_restored_factors: checks_factors && may_be_adapter, base })
+        Ok(FoldCheck { checks_factors, is_adapter: self.source.is_adapter(), base })
     }
 
     async fn prepare_conversion(
@@ -339,7 +334,7 @@ impl Pusher<'_> {
         }
         // The result of a conversion is a delta, whatever its values are.
         parameters.force = self.input.arguments.force || report.is_some();
-        let fold_check = self.create_fold_check(&lineage, &upload).await?;
+        let fold_check = self.create_fold_check(&lineage).await?;
         let (response, uploaded_size) = match lineage {
             Lineage::Undeclared { marked_version, is_marked } => {
                 let mark = (marked_version, is_marked);

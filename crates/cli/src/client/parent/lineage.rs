@@ -20,7 +20,6 @@ use tokio::task::spawn_blocking;
 
 use super::{
     FoldCheck, Parent, PoolBases, find_model_hash, find_origin_digest, find_pulled_model,
-    fresh_mark::create_parent_query,
     is_in_snapshot, is_unavailable_version, read_metadata_digest, read_set_digest,
     selection::{ParentKind, Selection, create_refusal},
 };
@@ -441,7 +440,7 @@ pub async fn push_unless_inherited(
     fold_check: FoldCheck,
 ) -> Result<(PushResponse, u64)> {
     let delta = upload.get_source().clone();
-    let (sample, query) = create_parent_query(&upload, parameters)?;
+    let (sample, query) = fold_check.create_parent_query(&upload, parameters)?;
     let query = ParentQuery { set_digest, ..query };
     let (upload, sender) = upload.require_approval();
     // The sender outlives a refusal, so that the refusal is the error that the user sees.
@@ -465,7 +464,7 @@ pub async fn push_unless_inherited(
                 "has no record of its start, which may be {start}"
             )));
         }
-        fold_check.check_response(client, &sample, response).await?;
+        fold_check.check_response(client, &upload, &sample, response).await?;
         let _ = sender.take().map(|sender| sender.send(()));
         Ok(())
     };

@@ -9,7 +9,7 @@ use mergemesh_crdt::{OrSet, Status};
 use mergemesh_types::{Contribution, Hash};
 
 use super::{
-    downloaded_versions::{compute_merge_factor, sample_model},
+    downloaded_versions::{estimate_merge_share, sample_model},
     lineage::is_owner,
 };
 use crate::{Node, ResolvedVersion, threads::run_and_wait};
@@ -67,11 +67,15 @@ impl Node {
         let total_weight = entries.map(|it| f64::from(it.weight.to_f32())).sum();
         let (mut ids, mut deltas) = (Vec::new(), Vec::new());
         for entry in deactivated {
-            let factor = compute_merge_factor(&description.recipe, entry.weight, total_weight);
             if let Some(it) = self.sample_payload(entry.payload_hash, checkpoint.get_delta()).await
             {
                 ids.push(entry.contribution_id);
-                deltas.push(it.scale_values(factor));
+                deltas.push(estimate_merge_share(
+                    it,
+                    &description.recipe,
+                    entry.weight,
+                    total_weight,
+                ));
             }
         }
         let model = sample_model(model, self.load_base_layout(address, pool_id).await?).await;

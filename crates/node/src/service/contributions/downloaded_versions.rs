@@ -127,10 +127,20 @@ impl DownloadedVersions {
     }
 }
 
-/// Returns the factor of a contribution with `weight` in a merge of `total_weight`, apart from trimming.
-pub(crate) fn compute_merge_factor(recipe: &Recipe, weight: Weight, total_weight: f64) -> f64 {
+/// Returns what the sample `delta` with `weight` adds to a merge of `total_weight`, apart from the
+/// election of signs.
+pub(crate) fn estimate_merge_share(
+    delta: Sample,
+    recipe: &Recipe,
+    weight: Weight,
+    total_weight: f64,
+) -> Sample {
     let divisor = if recipe.is_normalized() { total_weight } else { 1.0 };
-    recipe.get_lambda() * f64::from(weight.to_f32()) / divisor
+    let trimmed = match recipe.get_trim_density() {
+        Some(density) => delta.trim_values(density.to_f64()),
+        None => delta,
+    };
+    trimmed.scale_values(recipe.get_lambda() * f64::from(weight.to_f32()) / divisor)
 }
 
 /// Samples a base or a model. A read error gives an empty sample, which only weakens the search.

@@ -10,10 +10,10 @@ use mergemesh_api::{
     VersionParameters,
 };
 use mergemesh_checkpoint::{Comparison, Sample, SampledCheckpoint};
-use mergemesh_crdt::{OrSet, SlotKey};
+use mergemesh_crdt::{BlobUse, OrSet, SlotKey};
 use mergemesh_protocol::Core;
 use mergemesh_tensor::Layout;
-use mergemesh_types::{Contribution, Hash};
+use mergemesh_types::{BlobRef, Contribution, Hash};
 use tokio::sync::OnceCell;
 
 use super::{
@@ -272,6 +272,16 @@ impl Node {
         lists
     }
 
+    /// Returns the folded payload `payload_hash` of the pool's base, unless it is retracted or purged.
+    fn find_folded_blob(&self, pool_id: &Hash, payload_hash: Hash) -> Option<BlobRef> {
+        let state = self.read_state();
+        let pools = state.core.get_pools();
+        let overlap = pools.get_base_contents(pool_id).find_payload(payload_hash)?;
+        let set = &pools.get_pool(&overlap.source_id)?.contributions;
+        let (_, add) = set.get_tag(&overlap.contribution_id)?.decode_adds().next()?;
+        (pools.get_blob_use(&payload_hash) != BlobUse::Unused).then_some(add.payload)
+    }
+
     /// Finds a version with other teams' contributions from which `team` may have trained the checkpoint.
     pub async fn find_parent(
         &self,
@@ -314,6 +324,13 @@ impl Node {
         let slot = self.read_set(address, &pool_id, |set| find_target_slot(set, team, &target))?;
         let [slot_hashes, other_hashes] = self.list_folded_payloads(&pool_id, team, slot.as_ref());
         let hashes = slot_hashes.iter().chain(&other_hashes);
+        // The client refuses these inputs without the first payload, which only other nodes may retain.
+        if (query.has_unchecked_factors || (query.has_unchecked_weights && !has_run_from_base))
+            && let Some(&payload_hash) = slot_hashes.first().or(other_hashes.first())
+            && let Some(blob) = self.find_folded_blob(&pool_id, payload_hash)
+        {
+            self.fetch_retained_blob(blob).await;
+        }
         let samples =
             futures::future::join_all(hashes.map(|it| self.sample_payload(*it, &delta))).await;
         let lacks_folded_payload = samples.first().is_some_and(Option::is_none);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mergemesh_api::{Ancestor, ApiError, ErrorCode, PoolAddress};
 use mergemesh_crdt::{BaseOrigin, BaseRetraction, BlobUse, Pools};
 use mergemesh_protocol::{Event, GONE_TIMEOUT, Requester, check_equivalent_payload};
-use mergemesh_types::Hash;
+use mergemesh_types::{BlobRef, Hash};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -132,6 +132,16 @@ impl Node {
         })
     }
 
+    /// Requests `blob` unless this node holds it, and waits until it arrives or would count as gone.
+    pub(crate) async fn fetch_retained_blob(&self, blob: BlobRef) {
+        let (driver, payload_id) = (&self.0.driver, blob.get_payload_id());
+        if self.read_state().core.get_file(&payload_id).is_none() {
+            driver.send_event(Event::RetainedBlobsNeeded(vec![blob]));
+            let deadline = Instant::now() + GONE_TIMEOUT + GONE_TIMEOUT_MARGIN;
+            driver.wait_with_deadline(StateCondition::BlobHeld(payload_id), deadline).await;
+        }
+    }
+
     /// Opens the base of an ancestor, which a deleted one has for as long as some node retains it.
     pub async fn open_ancestor_base(
         &self,
@@ -163,12 +173,8 @@ impl Node {
         if base_use == BlobUse::Unused {
             return Err(describe_gone());
         }
-        let (driver, base_id) = (&self.0.driver, base.get_payload_id());
-        if self.read_state().core.get_file(&base_id).is_none() {
-            driver.send_event(Event::RetainedBlobsNeeded(vec![base]));
-            let deadline = Instant::now() + GONE_TIMEOUT + GONE_TIMEOUT_MARGIN;
-            driver.wait_with_deadline(StateCondition::BlobHeld(base_id), deadline).await;
-        }
+        let base_id = base.get_payload_id();
+        self.fetch_retained_blob(base).await;
         self.open_payload(base_hash).await.map_err(|_| {
             if base_use != BlobUse::Required && self.read_state().core.is_blob_gone(&base_id) {
                 return describe_gone();

@@ -8,10 +8,10 @@ use mergemesh_checkpoint::{Sample, SampledCheckpoint};
 use mergemesh_protocol::BaseVersion;
 use mergemesh_types::Hash;
 
-use super::{ancestry::list_ancestors, base_versions::OpenBase};
+use super::base_versions::OpenBase;
 use crate::{
     Node, VersionDescription,
-    service::contributions::downloaded_versions::{compute_merge_factor, sample_model},
+    service::contributions::downloaded_versions::{estimate_merge_share, sample_model},
     threads::run_and_wait,
 };
 
@@ -41,16 +41,13 @@ pub(super) struct BaseEvidence<'a> {
 }
 
 impl Node {
-    /// Returns the base hashes of the pools `pool_ids` and of their folded ancestors.
+    /// Returns the base hashes of the pools `pool_ids` and of the pools whose folds led to them.
     fn list_folded_bases(&self, pool_ids: &[Hash]) -> BTreeSet<Hash> {
         let state = self.read_state();
         let pools = state.core.get_pools();
-        let ancestors = pool_ids.iter().flat_map(|id| list_ancestors(pools, id));
-        let own_hashes = pool_ids
-            .iter()
-            .filter_map(|id| Some(pools.get_pool(id)?.get_any_creation()?.1.base.hash));
-        let folded = ancestors.filter(|it| it.folded_base_hash.is_some());
-        folded.map(|it| it.base_hash).chain(own_hashes).collect()
+        let folds = pool_ids.iter().flat_map(|id| pools.list_folds(id));
+        let ids = folds.map(|(_, origin)| origin.source_id).chain(pool_ids.iter().copied());
+        ids.filter_map(|id| Some(pools.get_pool(&id)?.get_any_creation()?.1.base.hash)).collect()
     }
 
     /// Returns whether the new base has an origin in common with the base of `source_id`, and no
@@ -105,8 +102,9 @@ impl Node {
         for entry in entries.iter().take(MAX_PAYLOAD_COUNT) {
             let sample = self.sample_payload(entry.payload_hash, new_base.get_delta()).await;
             let Some(delta) = sample else { continue };
-            let factor = compute_merge_factor(&version.recipe, entry.weight, total_weight);
-            merged = merged.add_delta(&delta.clone().scale_values(factor));
+            let share =
+                estimate_merge_share(delta.clone(), &version.recipe, entry.weight, total_weight);
+            merged = merged.add_delta(&share);
             deltas.push(delta);
         }
         let min_variant_slope = MIN_VARIANT_FRACTION / entries.len() as f64;
