@@ -71,7 +71,7 @@ pub use self::{
     counters::{Counters, LATENCY_BOUNDS, LatencyHistogram},
     effect::{Effect, MergeJob},
     event::{DecodeFailure, Event, MergeFailure, MergeOutput},
-    outcome::{Condition, Lag, Loss, Outcome, PlainPush, ServedPool, UnservedWrites, WaitTarget},
+    outcome::{Condition, Lag, Loss, Outcome, ServedPool, UnservedWrites, WaitDetail, WaitTarget},
     peers::{MemberSelection, RemovalError, SilentMember},
     query::{MAX_ANSWER_SIZE, MAX_QUERY_TIMEOUT},
     readiness::{NotReady, PoolProblem},

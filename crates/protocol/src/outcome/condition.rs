@@ -1,14 +1,18 @@
 //! The writes that a client requires a node's version to reflect.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use mergemesh_crdt::{AppliedWrite, ChannelSet, OrSet, RecordSet, SlotAction, Status};
 use mergemesh_types::{Hash, Weight};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Lag, Loss, Outcome, ServedPool, WaitTarget, Write, cutoff::Cutoff, target::compute_slot_prefix,
-    writes::is_superseded,
+    Lag, Loss, Outcome, ServedPool, WaitDetail, WaitTarget, Write, cutoff::Cutoff,
+    target::compute_slot_prefix, writes::is_superseded,
 };
 
 /// No team has this result of [`compute_team_id`](crate::compute_team_id).
@@ -106,6 +110,17 @@ impl Condition {
         is_removed_by_id.into_iter().find_map(|(id, is_removed)| is_removed.then_some(id))
     }
 
+    /// Returns a contribution that a team's deactivation has left unchanged, and that another write has
+    /// activated. Nothing shows that such a write has observed the deactivation.
+    pub(super) fn find_activated_id(&self, set: &OrSet) -> Option<Hash> {
+        let cutoff =
+            self.write.cutoff.filter(|_| self.write.detail == Some(WaitDetail::TeamAbsence));
+        let written_ids = LazyCell::new(|| {
+            BTreeSet::from_iter(self.iter_slot_writes(set).map(|it| it.write.contribution_id))
+        });
+        cutoff?.iter_activated_ids(set).find(|id| !written_ids.contains(id))
+    }
+
     /// A retraction's update of a channel has lost if the channel's current version has one of its contributions.
     fn list_channel_outcomes(&self, pool: &ServedPool) -> Vec<Outcome> {
         let mut ids = Vec::from_iter(self.excludes.filter(|id| pool.set.is_retracted(id)));
@@ -133,13 +148,15 @@ impl Condition {
         let set = pool.set;
         let writes = (self.excludes.map(Write::Removal).into_iter())
             .chain(self.holds.map(Write::Staging))
-            .chain(self.write.push.map(Write::Push))
+            .chain(self.write.detail.and_then(WaitDetail::get_write))
             .chain(self.iter_slot_writes(set).map(Write::Slot));
         let reselection = std::iter::once_with(|| self.find_reselected_id(set)).flatten();
+        let activation = std::iter::once_with(|| self.find_activated_id(set)).flatten();
         let channels = self.channels.then_some(pool).into_iter();
         (self.includes.map(|id| self.get_inclusion_outcome(pool, id)).into_iter())
             .chain(writes.map(|write| pool.get_outcome(&write)))
             .chain(reselection.map(|id| Outcome::Lost(Loss::Reselected(id))))
+            .chain(activation.map(|id| Outcome::Lost(Loss::ChangedState(id))))
             .chain(channels.flat_map(|pool| self.list_channel_outcomes(pool)))
     }
 
@@ -173,6 +190,7 @@ impl Condition {
     pub fn needs_evidence(&self, set: &OrSet) -> bool {
         self.channels
             || self.write.cutoff.is_some()
+            || matches!(self.write.detail, Some(WaitDetail::Absence(_))) && !self.has_batch()
             || self.excludes.is_some_and(|id| {
                 !set.is_retracted(&id) || list_last_write_ids(set, &id).is_empty()
             })
@@ -218,6 +236,14 @@ impl Condition {
         let mut bytes = encode_value(&(states, record_root));
         if let Some(id) = self.excludes.filter(|_| is_finalized) {
             bytes.extend(encode_value(&list_last_write_ids(set, &id)));
+        }
+        if let Some(id) = self.write.detail.and_then(WaitDetail::get_asserted_id) {
+            let state = (set.get_live_weight(&id), list_last_write_ids(set, &id));
+            bytes.extend(encode_value(&state));
+        } else if let Some(WaitDetail::Push(push)) = self.write.detail {
+            // A node that lacks a concurrent add takes the writes that follow it for descendants of the push.
+            let tag = set.get_tag(&push.contribution_id);
+            bytes.extend(encode_value(&tag.map(|tag| tag.decode_adds().count())));
         }
         let hash = Hash::hash_bytes(&bytes);
         if !self.channels {

@@ -35,6 +35,28 @@ impl Cutoff {
         adds.any(|(_, add)| Some(compute_team_id(&add.team)) == self.team_id)
     }
 
+    /// Iterates over the contributions that only the team had pushed by the cutoff, and that another
+    /// request than their first push keeps live. The records of one request have the same timestamp.
+    pub fn iter_activated_ids(self, set: &OrSet) -> impl Iterator<Item = Hash> {
+        let is_activated = move |id: &Hash| {
+            let first_add = set.get_tag(id).and_then(|tag| tag.decode_adds().next());
+            first_add.filter(|(add, _)| self.covers_record(add)).is_some_and(|(add, _)| {
+                let live = set.list_memberships(id).into_iter().filter(|own| own.is_live());
+                live.filter_map(|own| set.get_head_write(&own.slot)).any(|head| {
+                    (set.iter_batch_records(head.batch))
+                        .all(|record| record.get_timestamp_ms() != add.get_timestamp_ms())
+                })
+            })
+        };
+        let teams = set.iter_teams().map(|(team, _)| team);
+        teams.filter(move |team| Some(compute_team_id(team)) == self.team_id).flat_map(
+            move |team| {
+                let ids = set.iter_team_live_ids(team).copied();
+                ids.filter(move |id| is_activated(id) && set.is_sole_owner(id, team))
+            },
+        )
+    }
+
     fn covers_record(&self, record: &Record) -> bool {
         record.get_timestamp_ms() <= self.time_ms
     }

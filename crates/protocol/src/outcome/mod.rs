@@ -16,9 +16,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use mergemesh_crdt::{AppliedWrite, ChannelSet, ChannelVersion, OrSet, SlotKey};
 use mergemesh_types::{ContributionSet, Hash, PayloadId, Weight};
 
+use self::target::PlainPush;
 pub use self::{
     condition::Condition,
-    target::{PlainPush, WaitTarget},
+    target::{WaitDetail, WaitTarget},
     unserved_writes::UnservedWrites,
 };
 
@@ -51,6 +52,10 @@ pub struct ServedPool<'a> {
 enum Write {
     Slot(Arc<AppliedWrite>),
     Push(PlainPush),
+    /// A repeated push without a slot, which has found this contribution live with this weight.
+    Presence(Hash, Weight),
+    /// A deactivation that has found this contribution live in no slot.
+    Absence(Hash),
     /// A retraction, a replacement or a deactivation of this contribution.
     Removal(Hash),
     /// A staging of this contribution.
@@ -101,6 +106,10 @@ pub enum Loss {
     ConcurrentWeight(Hash, Weight),
     #[error("a write to another slot keeps contribution {0} live; repeat the command")]
     Reselected(Hash),
+    #[error(
+        "the command has left contribution {0} unchanged, and another write has changed its status or weight; check the listing"
+    )]
+    ChangedState(Hash),
     #[error("contribution {0} is {1}; activate it, or pull a version with it by --with")]
     NotLive(Hash, &'static str),
     #[error(

@@ -3,7 +3,8 @@
 //! Usually it is the id of one batch of slot writes. A rollback, a team's removal and a repeated
 //! request also rely on records of other requests, or on only a part of a batch. Their ids encode
 //! that, so that every node can check them without a stored record of the request. The id of a push
-//! without a slot names its contribution, implicit slot and weight.
+//! without a slot names its contribution, implicit slot and weight. That of a request that changes
+//! nothing also names the state that it has found.
 
 use std::num::NonZeroU64;
 
@@ -11,7 +12,7 @@ use mergemesh_crdt::{OrSet, Record, RecordSet, SlotKey};
 use mergemesh_types::{Hash, SlotPrefix, Weight};
 use serde::{Deserialize, Serialize};
 
-use super::{Condition, ServedPool, cutoff::Cutoff};
+use super::{Condition, ServedPool, Write, cutoff::Cutoff};
 use crate::{SlotAck, compute_team_id};
 
 // The last 8 bytes of an id that is not that of a batch.
@@ -19,6 +20,9 @@ const CONTRIBUTION_TAG: u64 = u64::from_be_bytes(*b"wait-one");
 const POOL_TAG: u64 = u64::from_be_bytes(*b"wait-all");
 const TEAM_TAG: u64 = u64::from_be_bytes(*b"waitteam");
 const PUSH_TAG: u64 = u64::from_be_bytes(*b"waitpush");
+const PRESENCE_TAG: u64 = u64::from_be_bytes(*b"waitlive");
+const ABSENCE_TAG: u64 = u64::from_be_bytes(*b"wait-off");
+const TEAM_ABSENCE_TAG: u64 = u64::from_be_bytes(*b"team-off");
 /// Without a batch, its prefix is replaced by that of a record's id, or by this in a pool without one.
 const NO_BATCH: u64 = 0;
 
@@ -36,7 +40,38 @@ pub struct WaitTarget {
     pub(super) is_removal: bool,
     /// Wire 6 lacks this field, so a fleet question has it beside the condition.
     #[serde(skip)]
-    pub push: Option<PlainPush>,
+    pub detail: Option<WaitDetail>,
+}
+
+/// What a request asserts apart from its slot writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitDetail {
+    Push(PlainPush),
+    /// This contribution is live with this weight.
+    Presence(Hash, Weight),
+    /// This contribution is not live.
+    Absence(Hash),
+    /// No write activates a contribution of the cutoff's team that the batch has left unchanged.
+    TeamAbsence,
+}
+
+impl WaitDetail {
+    pub(super) fn get_write(self) -> Option<Write> {
+        match self {
+            Self::Push(push) => Some(Write::Push(push)),
+            Self::Presence(id, weight) => Some(Write::Presence(id, weight)),
+            Self::Absence(id) => Some(Write::Absence(id)),
+            Self::TeamAbsence => None,
+        }
+    }
+
+    /// Returns the contribution whose status the request has only asserted.
+    pub(super) fn get_asserted_id(self) -> Option<Hash> {
+        match self {
+            Self::Presence(id, _) | Self::Absence(id) => Some(id),
+            Self::Push(_) | Self::TeamAbsence => None,
+        }
+    }
 }
 
 /// A push without a slot, which is the first write of its implicit slot.
@@ -59,6 +94,10 @@ fn join_words(words: [u64; 4]) -> Hash {
 
 fn split_words(id: Hash) -> [u64; 4] {
     std::array::from_fn(|index| u64::from_be_bytes(id.0.as_chunks().0[index]))
+}
+
+fn decode_weight(bits: u64) -> Option<Weight> {
+    f32::from_bits(bits.try_into().ok()?).try_into().ok()
 }
 
 /// Returns 63 bits, so that one word of an id has them and [`WaitTarget::is_removal`].
@@ -115,15 +154,19 @@ impl WaitTarget {
     fn decode_id(id: Hash, find_batch_id: impl Fn(u64) -> Option<Option<Hash>>) -> Option<Self> {
         let [batch_prefix, value, detail, tag] = split_words(id);
         let (contribution_prefix, cutoff) = match tag {
-            CONTRIBUTION_TAG => (Some(value), None),
+            CONTRIBUTION_TAG | PRESENCE_TAG | ABSENCE_TAG => (Some(value), None),
             POOL_TAG => (None, Some(Cutoff { time_ms: value, team_id: None })),
-            TEAM_TAG => (None, Some(Cutoff { time_ms: value, team_id: Some(detail) })),
+            TEAM_TAG | TEAM_ABSENCE_TAG => {
+                (None, Some(Cutoff { time_ms: value, team_id: Some(detail) }))
+            }
             _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
         };
         let batch_id = if batch_prefix == NO_BATCH { None } else { find_batch_id(batch_prefix)? };
-        let is_removal = tag == TEAM_TAG || detail & 1 == 1;
+        // That word has the weight.
+        let detail = if tag == PRESENCE_TAG { 0 } else { detail };
+        let is_removal = [TEAM_TAG, TEAM_ABSENCE_TAG].contains(&tag) || detail & 1 == 1;
         let slot_prefix = contribution_prefix.and(NonZeroU64::new(detail >> 1));
-        Some(Self { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal, push: None })
+        Some(Self { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal, detail: None })
     }
 
     /// Returns `None` until the batch or the record of an encoded `write_id` is stored.
@@ -132,14 +175,26 @@ impl WaitTarget {
             let push = PlainPush {
                 contribution_id: set.find_id_by_prefix(id_prefix)?,
                 slot_prefix: slot_prefix.to_le_bytes(),
-                weight: f32::from_bits(weight_bits.try_into().ok()?).try_into().ok()?,
+                weight: decode_weight(weight_bits)?,
             };
-            return Some(Self { push: Some(push), ..Self::default() });
+            return Some(Self { detail: Some(WaitDetail::Push(push)), ..Self::default() });
         }
-        Self::decode_id(write_id, |prefix| {
+        let detail = match split_words(write_id) {
+            [_, id_prefix, weight_bits, PRESENCE_TAG] => Some(WaitDetail::Presence(
+                set.find_id_by_prefix(id_prefix)?,
+                decode_weight(weight_bits)?,
+            )),
+            [_, id_prefix, _, ABSENCE_TAG] => {
+                Some(WaitDetail::Absence(set.find_id_by_prefix(id_prefix)?))
+            }
+            [.., TEAM_ABSENCE_TAG] => Some(WaitDetail::TeamAbsence),
+            _ => None,
+        };
+        let target = Self::decode_id(write_id, |prefix| {
             let batch_id = set.find_batch_by_prefix(prefix).map(|batch| batch.write_id);
             (batch_id.is_some() || records.has_id_prefix(prefix)).then_some(batch_id)
-        })
+        });
+        target.map(|target| Self { detail, ..target })
     }
 
     /// Returns the `write_id` of an acknowledged request to `contribution_id`.
@@ -152,6 +207,17 @@ impl WaitTarget {
         contribution_id: Hash,
         ack: &SlotAck,
     ) -> Option<Hash> {
+        if let Some(own) = ack.membership.as_ref().filter(|_| ack.is_assertion) {
+            // The id has no room for a slot prefix, so it omits a batch that needs one.
+            let target = Self::from_ack(pool, contribution_id, ack);
+            let batch_id = target.filter(|it| it.slot_prefix.is_none()).and_then(|it| it.batch_id);
+            let batch_prefix = batch_id.map_or(NO_BATCH, |id| id.get_prefix());
+            let (detail, tag) = match own.is_live() {
+                true => (own.weight.to_f32().to_bits().into(), PRESENCE_TAG),
+                false => (1, ABSENCE_TAG),
+            };
+            return Some(join_words([batch_prefix, contribution_id.get_prefix(), detail, tag]));
+        }
         if let Some((slot_prefix, own)) = ack.implicit_slot_prefix.zip(ack.membership.as_ref()) {
             let (id_prefix, weight_bits) =
                 (contribution_id.get_prefix(), own.weight.to_f32().to_bits().into());
@@ -181,6 +247,17 @@ impl WaitTarget {
         let cutoff = Some(Cutoff::new(records, pool_id, unix_ms, team.map(compute_team_id)));
         Self { batch_id, cutoff, is_removal: team.is_some(), ..Self::default() }
             .encode_id(sort_key.map(|(_, record_id)| record_id))
+    }
+
+    /// Extends the `write_id` of a team's deactivation by [`WaitDetail::TeamAbsence`], unless that is
+    /// false already. A request may name only some of the team's contributions.
+    pub fn encode_team_absence(records: &RecordSet, set: &OrSet, write_id: Hash) -> Hash {
+        let [batch_prefix, time_ms, team_id, _] = split_words(write_id);
+        let extended_id = join_words([batch_prefix, time_ms, team_id, TEAM_ABSENCE_TAG]);
+        let is_satisfied = Self::resolve_id(records, set, extended_id).is_some_and(|write| {
+            Condition { write, ..Condition::default() }.find_activated_id(set).is_none()
+        });
+        if is_satisfied { extended_id } else { write_id }
     }
 }
 
@@ -213,7 +290,7 @@ mod tests {
                 slot_prefix,
                 cutoff,
                 is_removal,
-                push: None,
+                detail: None,
             };
             let find_batch_id = |prefix| (prefix == id.get_prefix()).then_some(Some(id));
             assert_eq!(WaitTarget::decode_id(target.encode_id(None), find_batch_id), Some(target));

@@ -9,8 +9,8 @@ use mergemesh_types::{
 };
 
 use super::{
-    Condition, Loss, Outcome, PlainPush, ServedPool, ServedState, UnservedWrites, WaitTarget,
-    cutoff::Cutoff,
+    Condition, Loss, Outcome, PlainPush, ServedPool, ServedState, UnservedWrites, WaitDetail,
+    WaitTarget, cutoff::Cutoff,
 };
 use crate::{PoolProblem, SlotAck, compute_team_id};
 
@@ -491,9 +491,9 @@ fn a_write_is_pending_while_the_version_has_a_concurrent_one_with_a_higher_order
 #[test]
 fn a_push_without_a_slot_is_superseded_by_its_replacement() {
     let slot = SlotKey::for_implicit("t".into(), get_id(1));
-    let push = Some(PlainPush::new(&slot, get_id(1), Weight::ONE));
+    let detail = Some(WaitDetail::Push(PlainPush::new(&slot, get_id(1), Weight::ONE)));
     let push =
-        Condition { write: WaitTarget { push, ..WaitTarget::default() }, ..Condition::default() };
+        Condition { write: WaitTarget { detail, ..WaitTarget::default() }, ..Condition::default() };
     for slot in [slot, create_slot("math")] {
         let mut replica = Replica::default();
         replica.store_operation(Operation::Add(create_add(1, 1, "t")));

@@ -1,6 +1,8 @@
 //! The outcome of one write.
 
-use mergemesh_crdt::{AppliedWrite, OrSet, SlotAction, SlotKey, SlotName, SlotWrite, Status};
+use mergemesh_crdt::{
+    AppliedWrite, Operation, OrSet, SlotAction, SlotKey, SlotName, SlotWrite, Status,
+};
 use mergemesh_types::{Hash, PayloadId, Weight};
 
 use super::{Lag, Loss, Outcome, PlainPush, ServedPool, Write};
@@ -41,11 +43,25 @@ fn find_slot_loss(set: &OrSet, write: &SlotWrite) -> Option<Loss> {
     }
 }
 
+/// Counts the pushes without a slot by `team` that have not observed each other.
+fn count_plain_adds(set: &OrSet, id: &Hash, team: &str) -> usize {
+    let adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
+    adds.filter(|(record, add)| {
+        add.team == team && matches!(record.decode_operation(), Some(Operation::Add(_)))
+    })
+    .count()
+}
+
 impl ServedPool<'_> {
     pub(super) fn get_outcome(&self, write: &Write) -> Outcome {
         match write {
             Write::Slot(applied) => self.get_slot_outcome(applied),
             Write::Push(push) => self.get_push_outcome(*push),
+            Write::Presence(id, weight) => self.get_presence_outcome(*id, *weight),
+            Write::Absence(id) => match self.get_removal_outcome(*id) {
+                Outcome::Lost(_) => Outcome::Lost(Loss::ChangedState(*id)),
+                outcome => outcome,
+            },
             Write::Removal(id) => self.get_removal_outcome(*id),
             Write::Staging(id) => self.get_staging_outcome(*id),
         }
@@ -112,6 +128,21 @@ impl ServedPool<'_> {
         Outcome::from_version(has_value && (!is_selection || has_weight), lag)
     }
 
+    /// No write descends from a request that has stored nothing, so its state must still hold.
+    fn get_presence_outcome(&self, id: Hash, weight: Weight) -> Outcome {
+        match self.set.get_status(&id) {
+            None => Outcome::Pending(Lag::UnknownContribution(id)),
+            Some(Status::Retracted) => Outcome::Lost(Loss::Retracted(id)),
+            _ if self.set.get_live_weight(&id) != Some(weight) => {
+                Outcome::Lost(Loss::ChangedState(id))
+            }
+            _ => Outcome::from_version(
+                self.get_served_weight(&id) == Some(weight),
+                Lag::Selection(id),
+            ),
+        }
+    }
+
     fn get_push_outcome(
         &self,
         PlainPush { contribution_id: id, slot_prefix, weight }: PlainPush,
@@ -124,6 +155,15 @@ impl ServedPool<'_> {
         };
         let outcome =
             Outcome::from_version(self.get_served_weight(&id) == Some(weight), Lag::Selection(id));
+        // A slot write does not name the add that it has observed, so it may have missed one of several.
+        if count_plain_adds(set, &id, &slot.team) > 1 {
+            return match self.get_presence_outcome(id, weight) {
+                Outcome::Lost(loss) => {
+                    Outcome::Lost(find_selection_loss(set, slot, id, weight).unwrap_or(loss))
+                }
+                outcome => outcome,
+            };
+        }
         // Every write of the implicit slot descends from the push.
         if set.get_head_write(slot).is_some() {
             return self.get_served_write(slot).map_or(outcome, |_| Outcome::Superseded);

@@ -42,6 +42,8 @@ pub struct SlotAck {
     pub write_id: Option<Hash>,
     /// Whether another request has written that batch, which has the head of `membership`'s slot.
     pub is_foreign_batch: bool,
+    /// Whether the request only asserts the status of `membership`, so that no later write can observe it.
+    pub is_assertion: bool,
     /// The [`SlotKey::compute_prefix`](mergemesh_crdt::SlotKey::compute_prefix) of the implicit slot that a push without a slot fills.
     pub implicit_slot_prefix: Option<SlotPrefix>,
     /// The slot that decides the contribution's status. `None` for a rollback.

@@ -209,6 +209,10 @@ impl Node {
         tracing::info!(pool = %address, team, %action, count, by, "changed a team's contributions");
         let write_id =
             self.create_wait_id(&pool_id, ack.slots.write_id, Some(&team), retracted_ids);
+        let write_id = match action {
+            TeamAction::Retract => write_id,
+            TeamAction::Deactivate => self.add_team_absence(&pool_id, write_id),
+        };
         // The plan of a repeated retraction is empty, and its result must list the same copies.
         let all_retracted_ids = match action {
             TeamAction::Retract => {

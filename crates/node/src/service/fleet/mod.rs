@@ -21,7 +21,7 @@ use std::{ops::RangeInclusive, time::Duration};
 pub(crate) use history_copy::HistoryCopyState;
 pub(crate) use mergemesh_protocol::Condition;
 use mergemesh_protocol::{
-    Event, MAX_QUERY_TIMEOUT, PlainPush, QueryId, QueryRequest, QueryResult, QueryScope,
+    Event, MAX_QUERY_TIMEOUT, QueryId, QueryRequest, QueryResult, QueryScope, WaitDetail,
 };
 use mergemesh_types::Hash;
 pub use report::{FleetAnswers, NodeReport, PoolReport, ServedReport};
@@ -76,19 +76,19 @@ enum Question {
     },
     ForeignContacts,
     /// `Serves` with the fields that the encoding of `condition` omits.
-    ServesPush {
+    ServesWithDetail {
         pool_id: Hash,
         condition: Condition,
-        push: PlainPush,
+        detail: WaitDetail,
         channels: bool,
         state_hash: Hash,
         timeout: Duration,
     },
-    /// `MayServe` with the push of `condition`.
-    MayServePush {
+    /// `MayServe` with the detail of `condition`.
+    MayServeWithDetail {
         pool_id: Hash,
         condition: Condition,
-        push: PlainPush,
+        detail: WaitDetail,
     },
 }
 
@@ -138,19 +138,19 @@ impl Node {
             Question::MayServe { pool_id, condition } => {
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
-            Question::ServesPush {
+            Question::ServesWithDetail {
                 pool_id,
                 mut condition,
-                push,
+                detail,
                 channels,
                 state_hash,
                 timeout,
             } => {
-                (condition.write.push, condition.channels) = (Some(push), channels);
+                (condition.write.detail, condition.channels) = (Some(detail), channels);
                 encode_value(&self.answer_serves(pool_id, condition, state_hash, timeout).await)
             }
-            Question::MayServePush { pool_id, mut condition, push } => {
-                condition.write.push = Some(push);
+            Question::MayServeWithDetail { pool_id, mut condition, detail } => {
+                condition.write.detail = Some(detail);
                 encode_value(&self.answer_may_serve(pool_id, condition))
             }
             Question::Release => encode_value(&self.read_state().core.create_release_report()),

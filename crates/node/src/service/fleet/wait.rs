@@ -62,9 +62,9 @@ fn create_question(
     state_hash: Hash,
     timeout: Duration,
 ) -> Question {
-    match (condition.write.push, condition.channels) {
-        (Some(push), channels) => {
-            Question::ServesPush { pool_id, condition, push, channels, state_hash, timeout }
+    match (condition.write.detail, condition.channels) {
+        (Some(detail), channels) => {
+            Question::ServesWithDetail { pool_id, condition, detail, channels, state_hash, timeout }
         }
         (None, true) => Question::ServesWithChannels { pool_id, condition, state_hash, timeout },
         (None, false) => Question::Serves { pool_id, condition, state_hash, timeout },
@@ -166,8 +166,8 @@ impl Node {
         } else {
             let excludes = condition.excludes.filter(|_| !may_precede_removal);
             let condition = Condition { excludes, ..condition };
-            let question = match condition.write.push {
-                Some(push) => Question::MayServePush { pool_id, condition, push },
+            let question = match condition.write.detail {
+                Some(detail) => Question::MayServeWithDetail { pool_id, condition, detail },
                 None => Question::MayServe { pool_id, condition },
             };
             let result = self.query_fleet(QueryScope::EveryNode, &question, ANSWER_TIMEOUT).await;

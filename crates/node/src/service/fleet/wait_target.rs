@@ -24,10 +24,20 @@ impl Node {
         WaitTarget::encode_pool_write(records, pool_id, unix_ms, batch_id, team, retractions)
     }
 
+    /// See [`WaitTarget::encode_team_absence`]. The previous release cannot wait for such an id.
+    pub(crate) fn add_team_absence(&self, pool_id: &Hash, write_id: Hash) -> Hash {
+        let core = &self.read_state().core;
+        let pool = core.get_pools().get_pool(pool_id).filter(|_| core.is_finalized(7));
+        pool.map_or(write_id, |pool| {
+            WaitTarget::encode_team_absence(core.get_records(), &pool.contributions, write_id)
+        })
+    }
+
     /// Gives `ack` the result of [`WaitTarget::encode_contribution_write`].
     pub(crate) fn narrow_write_id(&self, pool_id: &Hash, mut ack: WriteAck) -> WriteAck {
         let (core, served) = (&self.read_state().core, ContributionSet::default());
-        // The previous release cannot wait for the id of a push without a slot.
+        // The previous release cannot wait for the id of a push without a slot, or of an assertion.
+        ack.slots.is_assertion &= core.is_finalized(7);
         ack.slots.implicit_slot_prefix.take_if(|_| !core.is_finalized(7));
         if let Some(pool) = core.get_served_pool(*pool_id, &served) {
             ack.slots.write_id =

@@ -104,7 +104,9 @@ impl SlotPlanner<'_> {
         let is_plain = (set.list_memberships(&contribution_id).iter())
             .any(|membership| membership.slot == slot && membership.is_plain());
         if !is_plain && adds.iter().any(|(_, other)| other.team == add.team) {
-            return Ok(self.confirm_contribution(contribution_id, None));
+            let mut plan = self.confirm_contribution(contribution_id, None);
+            plan.slots.is_assertion = current.as_ref().is_some_and(Membership::is_live);
+            return Ok(plan);
         }
         self.check_implicit_slot(contribution_id, &add.team)?;
         let mut observed_sequence = 0;
@@ -130,6 +132,7 @@ impl SlotPlanner<'_> {
         self.plan.records.push(own_add.map_or_else(create_record, |own| own.0.clone()));
         self.plan.slots.implicit_slot_prefix = Some(slot.compute_prefix());
         self.plan.is_duplicate = live.is_some();
+        self.plan.slots.is_assertion = is_plain && live.is_some();
         let own =
             Membership { slot, status: Status::Live, weight, order: Some(SlotOrder::default()) };
         self.plan.slots.membership = live.or(Some(own));

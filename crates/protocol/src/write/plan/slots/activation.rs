@@ -89,8 +89,11 @@ impl SlotPlanner<'_> {
             self.list_own_memberships(id, requester)?
         };
         let batch = self.set.find_batch(write_id);
+        let is_assertion = batch.is_none() && !all_memberships.iter().any(Membership::is_live);
         if batch.is_some() || self.set.list_deactivation_ids(&id).contains(&write_id.get_prefix()) {
-            return Ok(self.confirm_contribution(id, batch));
+            let mut plan = self.confirm_contribution(id, batch);
+            plan.slots.is_assertion = is_assertion;
+            return Ok(plan);
         }
         guard.check_head_prefix(head)?;
         self.check_rollback(&guard)?;
@@ -107,6 +110,7 @@ impl SlotPlanner<'_> {
             let empty_keep = self.create_keep(id, &[], details);
             let mut plan = self.plan_keeping(id, &memberships, details);
             plan.records.extend(plan.is_duplicate.then_some(empty_keep));
+            plan.slots.is_assertion = is_assertion;
             return Ok(plan);
         }
         let own_slots: BTreeSet<_> = memberships.iter().map(|own| &own.slot).collect();

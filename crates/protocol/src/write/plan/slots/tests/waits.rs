@@ -212,6 +212,8 @@ enum Assertion {
     Absence(Hash),
     AbsenceInChannel(Hash),
     Payload(u8),
+    /// A request without a write of its own has found the contribution with this live weight, or not live.
+    UnchangedState(Hash, Option<Weight>),
 }
 
 struct Wait {
@@ -278,6 +280,9 @@ impl Model {
                         self.list_descendants(it).values().any(|it| Self::has_value(replica, it))
                     })
             }
+            Assertion::UnchangedState(id, weight) => {
+                replica.served.find_contribution(id).map(|it| it.weight) == *weight
+            }
             Assertion::Absence(id) => !replica.served.contains_id(id),
             Assertion::AbsenceInChannel(id) => {
                 replica.channel.is_none_or(|it| !list_manifest_ids(&it).contains(id))
@@ -290,6 +295,21 @@ impl Model {
                         && !replica.node.get_set().is_required(&create_blob(*payload).hash)
             }
         }
+    }
+
+    /// Returns whether a push that a team's deactivation spares selects the contribution: its first one,
+    /// whose records may have been incomplete at the request, or that of another team.
+    fn is_pushed_concurrently(&self, replica: &Replica, id: &Hash) -> bool {
+        let set = replica.node.get_set();
+        let adds = Vec::from_iter(set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds()));
+        let writes = self.0.values().filter(|it| it.contribution_id == *id);
+        adds.len() > 1
+            || adds.first().is_none_or(|(record, add)| {
+                let is_staged = record.decode_details().staging_id.is_some();
+                let is_plain = matches!(record.decode_operation(), Some(Operation::Add(_)));
+                !set.is_sole_owner(id, &add.team)
+                    || writes.count() + usize::from(is_staged || is_plain) <= 1
+            })
     }
 
     /// Returns whether the slot's head, among the writes of all nodes, contradicts the assertion.
@@ -449,6 +469,22 @@ impl Fleet {
                 _ => {}
             }
         }
+        let set = replica.node.get_set();
+        let is_removed = |id: &Hash| set.get_tag(id).is_some() && set.get_live_weight(id).is_none();
+        let unchanged_ids = match kind {
+            "plain push" if assertions.is_empty() && set.get_live_weight(&id).is_some() => vec![id],
+            "deactivation" if is_removed(&id) => vec![id],
+            "team deactivation" => Vec::from_iter(
+                ((1..=PAYLOAD_COUNT).map(get_id))
+                    .filter(|id| is_removed(id) && set.is_sole_owner(id, team)),
+            ),
+            _ => Vec::new(),
+        };
+        let unchanged_states = Vec::from_iter(
+            unchanged_ids
+                .into_iter()
+                .map(|id| Assertion::UnchangedState(id, set.get_live_weight(&id))),
+        );
         replica.hold_payload(payload);
         plan.records.iter().for_each(|record| replica.store_record(record));
         let (pool_id, records, set) = (&get_pool_id(), &replica.records, replica.node.get_set());
@@ -469,9 +505,9 @@ impl Fleet {
                 plan.slots.write_id.filter(|_| plan.slots.changed_count > 0),
                 None,
             ),
-            "team retraction" | "team deactivation" => {
-                encode_pool_write(plan.slots.write_id, Some(team))
-            }
+            "team retraction" => encode_pool_write(plan.slots.write_id, Some(team)),
+            "team deactivation" => encode_pool_write(plan.slots.write_id, Some(team))
+                .map(|write_id| WaitTarget::encode_team_absence(records, set, write_id)),
             _ => WaitTarget::encode_contribution_write(&replica.get_served_pool(), id, &plan.slots),
         };
         let is_live = plan.slots.membership.is_some_and(|it| it.is_live());
@@ -485,6 +521,7 @@ impl Fleet {
             None if is_live => condition.includes = Some(id),
             None => (condition.excludes, assertions) = (Some(id), vec![Assertion::Absence(id)]),
         }
+        assertions.extend(unchanged_states);
         if kind.ends_with("retraction") && self.rng.random_bool(0.5) {
             let ids =
                 Vec::from_iter(assertions.iter().filter_map(|it| {
@@ -582,6 +619,12 @@ impl Fleet {
                 || outcomes[index].is_complete()
                     && !condition.needs_evidence(replica.node.get_set());
             for assertion in assertions.iter().filter(|_| is_confirmed) {
+                if let Assertion::UnchangedState(id, _) = assertion
+                    && *kind == "team deactivation"
+                    && self.model.is_pushed_concurrently(replica, id)
+                {
+                    continue;
+                }
                 assert!(
                     self.model.is_served(replica, assertion),
                     "seed {seed}: node {index} confirms a {kind} without {assertion:?}"
@@ -631,6 +674,14 @@ impl Fleet {
             Outcome::Lost(Loss::ConcurrentWrite(id) | Loss::Reselected(id)) => is_unserved(id),
             Outcome::Lost(Loss::ConcurrentWeight(id, weight)) => {
                 replica.served.find_contribution(id).is_some_and(|it| it.weight != *weight)
+            }
+            Outcome::Lost(Loss::ChangedState(id)) => {
+                let served_weight = replica.served.find_contribution(id).map(|it| it.weight);
+                *kind == "team deactivation" && served_weight.is_some()
+                    || assertions.iter().any(|assertion| {
+                        matches!(assertion, Assertion::UnchangedState(other_id, weight)
+                            if other_id == id && *weight != served_weight)
+                    })
             }
             Outcome::Lost(Loss::Live(id)) => replica.served.contains_id(id),
             Outcome::Lost(Loss::Channel(_)) => {
