@@ -513,6 +513,22 @@ fn a_push_without_a_slot_is_superseded_by_its_replacement() {
 }
 
 #[test]
+fn a_push_without_a_slot_is_lost_if_a_deactivation_has_observed_only_a_concurrent_one() {
+    let (id, slot) = (get_id(1), SlotKey::for_implicit("t".into(), get_id(1)));
+    let detail = Some(WaitDetail::Push(PlainPush::new(&slot, id, Weight::ONE)));
+    let push =
+        Condition { write: WaitTarget { detail, ..WaitTarget::default() }, ..Condition::default() };
+    let (mut near, mut far) = (Replica::default(), Replica { time_ms: 9, ..Replica::default() });
+    near.store_operation(Operation::Add(create_add(1, 1, "t")));
+    far.store_operation(Operation::Add(create_add(1, 1, "t")));
+    let write = far.get_set().create_minor_write(slot, SlotAction::Deselect, id, Weight::ONE);
+    far.store_batch(vec![write]);
+    near.receive_records(&far);
+    assert_eq!(near.get_outcome(push, &[]), Outcome::Lost(Loss::ConcurrentWrite(id)));
+    assert_ne!(near.compute_state_hash(push), far.compute_state_hash(push));
+}
+
+#[test]
 fn a_retraction_that_updates_channels_is_lost_if_one_keeps_the_contribution() {
     let mut near = Replica::default();
     near.push_to_slot("math", 1, 1);

@@ -52,7 +52,10 @@ impl UnavailablePayloads<'_> {
                 self.contains_id(id)
                     || self.pool.set.list_slots(id).iter().any(|it| self.contains_winner(it))
             }
-            Write::Removal(id) | Write::Staging(id) => self.is_predecessor(id),
+            Write::Removal(id)
+            | Write::Staging(id)
+            | Write::Presence(id, _)
+            | Write::Absence(id) => self.is_predecessor(id),
         }
     }
 }
