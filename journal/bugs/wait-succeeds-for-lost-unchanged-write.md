@@ -6,6 +6,7 @@
 - **Cause:** These requests store no slot write. Their waits named an earlier write, from which the other side's descends, or only `excludes`.
 - **Fix:** No write descends from such a request, so its `write_id` names the state that it has found (`WaitDetail`), and the wait is lost once that changes.
   - A team's id covers each contribution that only the team has pushed, that the batch has not written, and that another request than its first push keeps live. A concurrent first push still survives, and fails no wait.
+    The model's seed 122 showed that the wait must also stay pending while a node serves such a contribution, after a later write has removed it again.
   - A first push without a slot follows the same rule if its team has stored two adds, since a slot write does not name the add that it has observed.
 - **Test:** The model in `write/plan/slots/tests/waits.rs` (`Assertion::UnchangedState`), `a_push_without_a_slot_is_lost_if_a_deactivation_has_observed_only_a_concurrent_one`, and the scripts
   `wait_succeeds_for_lost_unchanged_write` and `lost_deactivation_waits_until_timeout`.

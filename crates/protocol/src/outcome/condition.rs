@@ -181,7 +181,11 @@ impl Condition {
         let unpublished = first_write
             .filter(|it| !pool.node.is_write_published(it) && pool.set.is_rollback(it.batch));
         (unpublished.map(|it| it.write.contribution_id))
-            .or_else(|| self.write.cutoff?.find_unserved_id(pool))
+            .or_else(|| {
+                self.write
+                    .cutoff?
+                    .find_unserved_id(pool, self.write.detail == Some(WaitDetail::TeamAbsence))
+            })
             .map_or(Outcome::Served, |id| Outcome::Pending(Lag::EarlierWrite(id)))
     }
 

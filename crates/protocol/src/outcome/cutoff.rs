@@ -61,6 +61,11 @@ impl Cutoff {
         record.get_timestamp_ms() <= self.time_ms
     }
 
+    fn covers_add(&self, set: &OrSet, id: &Hash) -> bool {
+        let mut adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
+        adds.any(|(record, _)| self.covers_record(record))
+    }
+
     fn covers_write(&self, pool: &ServedPool, applied: &AppliedWrite) -> bool {
         pool.set.iter_batch_records(applied.batch).any(|record| self.covers_record(record))
     }
@@ -79,9 +84,7 @@ impl Cutoff {
     /// Returns whether only a write after the cutoff makes the contribution differ from the live set.
     fn is_difference_later(&self, pool: &ServedPool, id: &Hash) -> bool {
         let set = pool.set;
-        let mut adds = set.get_tag(id).into_iter().flat_map(|tag| tag.decode_adds());
-        let is_new =
-            !pool.served.contains_id(id) && !adds.any(|(record, _)| self.covers_record(record));
+        let is_new = !pool.served.contains_id(id) && !self.covers_add(set, id);
         let slots = set.list_slots(id);
         let heads = || slots.iter().filter_map(|slot| set.get_head_write(slot));
         !set.is_retracted(id)
@@ -89,13 +92,14 @@ impl Cutoff {
             && heads().all(|head| self.is_slot_served(pool, &head.write.slot))
     }
 
-    /// Returns a contribution whose state at the cutoff the served version does not reflect.
-    pub fn find_unserved_id(&self, pool: &ServedPool) -> Option<Hash> {
+    /// Returns a contribution whose state at the cutoff the served version does not reflect. With
+    /// `is_absence`, a later write excuses none that was pushed by then: the version may have a concurrent activation.
+    pub fn find_unserved_id(&self, pool: &ServedPool, is_absence: bool) -> Option<Hash> {
         let set = pool.set;
         set.list_differing_ids(pool.served).into_iter().find(|id| {
             (self.team_id.is_none()
                 || set.get_live_weight(id).is_none() && self.is_team_contribution(set, id))
-                && !self.is_difference_later(pool, id)
+                && (is_absence && self.covers_add(set, id) || !self.is_difference_later(pool, id))
         })
     }
 }
