@@ -18,6 +18,7 @@ use crate::{
 
 /// A page ends after this many candidates, however few have matched its filter.
 const MAX_CANDIDATE_COUNT: usize = 50_000;
+const FIRST_BATCH_SIZE: usize = 16;
 
 /// The cursor after a candidate, and its contribution id if it has one.
 type Candidate = (Hash, Option<Hash>);
@@ -122,10 +123,16 @@ impl Node {
         max_count: usize,
         mut read_batch: impl FnMut(&Core, usize) -> Result<bool, ApiError>,
     ) -> Result<(), ApiError> {
-        let mut result = Ok(true);
+        let mut read_entries =
+            |count| self.read_with_loads(|| read_batch(&self.read_state().core, count)).flatten();
+        // A short listing ends here. In the queue, a burst of them would use up their team's permits.
+        let first_count = max_count.min(FIRST_BATCH_SIZE);
+        if !read_entries(first_count)? {
+            return Ok(());
+        }
+        let (max_count, mut result) = (max_count - first_count, Ok(true));
         let read_batch = |batch: &[()]| {
-            result =
-                self.read_with_loads(|| read_batch(&self.read_state().core, batch.len())).flatten();
+            result = read_entries(batch.len());
             matches!(result, Ok(true)).then_some(())
         };
         let bulk_reads = &self.0.limits.bulk_reads;
