@@ -35,15 +35,17 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
+        let max_connections = MemoryShare::CONNECTIONS.get_size() / CONNECTION_MEMORY_SIZE;
         Self {
-            max_connections: MemoryShare::CONNECTIONS.get_size() / CONNECTION_MEMORY_SIZE,
+            max_connections,
             max_writes: 128,
             max_removals: 128,
             max_downloads: 128,
             max_listings: 128,
             max_download_threads: 1,
-            max_event_streams: 1024,
-            max_waits: 1024,
+            // Each leaves a part of the team's requests for its downloads.
+            max_event_streams: max_connections / 2,
+            max_waits: max_connections / 2,
             header_timeout: Duration::from_secs(30),
             transfer_timeout: Duration::from_secs(60),
             min_transfer_rate: 16 * 1024,

@@ -206,6 +206,9 @@ fn assert_second_region_throttles_team(entry_node_count: usize) {
     }
     let ack_count = fleet.world.workload.acks.len();
     assert!(ack_count >= 12, "{ack_count} pushes are acknowledged");
+    let missed_counts = fleet.world.list_nodes().map(|node| fleet.count_missed_pushes(node));
+    let served_count = fleet.payload_hashes.len() - missed_counts.max().unwrap();
+    assert!(served_count >= 12, "a node serves push {served_count}");
     fleet.wait_for_convergence();
     fleet.world.run_for(Duration::from_secs(60)).unwrap();
     assert!(fleet.is_admitted(0, 1));
@@ -219,6 +222,19 @@ fn a_slow_region_of_two_advances_under_replacements() {
 #[test]
 fn a_slow_region_of_two_advances_under_replacements_through_many_nodes() {
     assert_second_region_throttles_team(8);
+}
+
+#[test]
+fn two_large_pushes_that_wait_for_a_slow_second_region_are_no_overload() {
+    let mut fleet = Fleet::start(6, 2);
+    fleet.world.network.limit_region_ingress(1, SLOW_RATE);
+    fleet.world.workload.acks.clear();
+    (0..2).for_each(|_| fleet.push_payload(10 * PAYLOAD_SIZE));
+    for second in 0..30 {
+        assert!(fleet.is_admitted(0, 1), "a push is refused after {second} s");
+        fleet.world.run_for(Duration::from_secs(1)).unwrap();
+    }
+    assert!(fleet.world.workload.acks.is_empty(), "both pushes must still be waiting");
 }
 
 /// The slots exceed the active transfers, and the link carries one payload of each in 20 s.

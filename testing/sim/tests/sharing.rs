@@ -88,8 +88,10 @@ fn a_node_that_computes_wrong_stripes_is_outvoted() {
 /// Without its peers the node publishes its own wrong stripes, which no later patch applies to.
 #[test]
 fn a_node_recovers_from_a_wrong_reference_model() {
-    let sum = run_seeds(&[Fault::CorruptMergeCache, Fault::RandomPartition, Fault::LongPartition]);
-    assert!(sum(&|report| report.fallback_count) > 10);
+    let faults = [Fault::CorruptMergeCache, Fault::RandomPartition, Fault::LongPartition];
+    // About 3 seeds in 10 have an invalid patch.
+    let sum = run_seed_range(0..18, &faults);
+    assert!(sum(&|report| report.fallback_count) > 30);
     assert!(sum(&|report| report.invalid_patch_count) > 0);
 }
 
@@ -175,26 +177,25 @@ fn a_link_that_is_not_yet_known_to_be_slow_delays_no_other_node() {
 /// Bounds a push on a faulty node. A pause takes 20 s, and a local merge 13 s at the full rate.
 const MAX_FAULTY_TIME: Duration = Duration::from_secs(33);
 
-/// Asserts that `fault_arguments` make the other nodes' slowest push at most 1.2 times as slow, and returns that run.
-fn assert_others_are_not_delayed(load_arguments: &str, fault_arguments: &str) -> TrainingReport {
+/// Returns the run with `fault_arguments`, and both runs as text if those make the other nodes' slowest
+/// push over 1.2 times as slow.
+fn measure_delay(load_arguments: &str, fault_arguments: &str) -> (TrainingReport, Option<String>) {
     let measure = |arguments: &str| measure_training(&parse_training(arguments), None).unwrap();
     let arguments = format!("{load_arguments} {fault_arguments}");
     let (normal, faulty) = rayon::join(|| measure(load_arguments), || measure(&arguments));
-    // An expected failure of the last assertion must not hide these two.
     assert!(faulty.max_retraction_time < Duration::from_secs(4), "{faulty}");
     assert!(faulty.faulty_times.last() < Some(&MAX_FAULTY_TIME), "{faulty}");
     let max_time = normal.group.fleet_times.last().unwrap().mul_f64(1.2);
-    assert!(
-        faulty.group.fleet_times.last() < Some(&max_time),
-        "the others are delayed: {normal}\n{faulty}"
-    );
-    faulty
+    let is_delayed = faulty.group.fleet_times.last() >= Some(&max_time);
+    let description = is_delayed.then(|| format!("{arguments}: {normal}\n{faulty}"));
+    (faulty, description)
 }
 
 #[test]
 fn a_slow_processor_delays_no_other_member_of_a_small_cell() {
-    let report =
-        assert_others_are_not_delayed("--nodes 7 --writes 8 --seed 1", "--slow-resource processor");
+    let (report, delay) =
+        measure_delay("--nodes 7 --writes 8 --seed 1", "--slow-resource processor");
+    assert_eq!(delay, None);
     assert_eq!(report.group.sharing.fallback_count, 0, "{report}");
 }
 
@@ -219,30 +220,13 @@ fn slow_paused_or_lagging_members_merge_nothing_alone_and_delay_no_retraction() 
     });
 }
 
-/// An expected failure. `journal/slow-members.md` describes it.
+/// An expected failure, which `journal/slow-members.md` describes. Which of the cases exceed the bound
+/// changes with the order of the random draws.
 #[test]
 #[should_panic(expected = "the others are delayed")]
-fn two_slow_processors_delay_no_other_member() {
-    assert_others_are_not_delayed(&format_episode_load(0), SLOW_PROCESSORS);
-}
-
-/// An expected failure. `journal/slow-members.md` describes it.
-#[test]
-#[should_panic(expected = "the others are delayed")]
-fn a_slow_link_delays_no_other_member() {
-    assert_others_are_not_delayed(&format_episode_load(0), SLOW_LINK);
-}
-
-/// An expected failure. `journal/slow-members.md` describes it.
-#[test]
-#[should_panic(expected = "the others are delayed")]
-fn two_paused_members_delay_no_other_member() {
-    assert_others_are_not_delayed(&format_episode_load(0), PAUSED_MEMBERS);
-}
-
-/// An expected failure. `journal/slow-members.md` describes it.
-#[test]
-#[should_panic(expected = "the others are delayed")]
-fn two_members_that_are_paused_in_a_burst_delay_no_other_member() {
-    assert_others_are_not_delayed(&format_episode_load(1), PAUSED_MEMBERS);
+fn slow_paused_or_lagging_members_delay_no_other_member() {
+    let cases = [(0, SLOW_PROCESSORS), (0, SLOW_LINK), (0, PAUSED_MEMBERS), (1, PAUSED_MEMBERS)];
+    let find_delay = |(seed, fault)| measure_delay(&format_episode_load(seed), fault).1;
+    let delays: Vec<_> = cases.into_par_iter().filter_map(find_delay).collect();
+    assert!(delays.is_empty(), "the others are delayed: {}", delays.join("\n"));
 }

@@ -18,7 +18,8 @@ use super::{
     state::Phase,
     tuning::{
         BURST_DURATION, CONGESTED_BACKLOG, MAX_CONGESTION_TIME, MAX_RETRY_AFTER,
-        OFFER_RENEWAL_INTERVAL, RATE_SAMPLE_COUNT, RATE_SAMPLE_INTERVAL, THROTTLED_BACKLOG,
+        MAX_SECOND_REGION_WAITS, OFFER_RENEWAL_INTERVAL, RATE_SAMPLE_COUNT, RATE_SAMPLE_INTERVAL,
+        THROTTLED_BACKLOG,
     },
 };
 use crate::peers::{Links, Peers};
@@ -164,8 +165,8 @@ impl Transfers {
         state.congestion_times.retain(|_, time| !time.is_zero());
     }
 
-    /// Refuses a team whose writes from this `region` queue for their second region. A single late
-    /// write is no queue, since a large payload may take any time.
+    /// Refuses a team whose writes from this `region` queue for their second region. A few late writes
+    /// are no queue, since a large payload may take any time.
     fn check_second_region(
         &self,
         now: Duration,
@@ -174,9 +175,9 @@ impl Transfers {
     ) -> Result<(), Overload> {
         let waits = (self.offers.iter_second_region_waits(now))
             .filter(|(offer, _)| offer.team_id == team_id && &*offer.region == region);
-        let waits = Vec::from_iter(waits.map(|(_, duration)| duration));
+        let waits = Vec::from_iter(waits.map(|(_, start_time)| now - start_time));
         match waits.iter().max() {
-            Some(&backlog) if waits.len() > 1 && backlog > BURST_DURATION => {
+            Some(&backlog) if waits.len() > MAX_SECOND_REGION_WAITS && backlog > BURST_DURATION => {
                 Err(Overload { backlog, retry_after: OFFER_RENEWAL_INTERVAL })
             }
             _ => Ok(()),

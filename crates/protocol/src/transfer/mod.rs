@@ -269,9 +269,8 @@ impl Transfers {
     }
 
     pub fn iter_unavailable(&self) -> impl Iterator<Item = PayloadId> {
-        self.table
-            .iter_timed_out()
-            .filter(|transfer| transfer.supply.search.is_absent)
-            .map(Transfer::get_payload_id)
+        let absent = self.table.iter_timed_out().filter(|it| it.supply.search.is_absent);
+        // The metrics export the first ones, so the order must not follow the monitored page.
+        std::collections::BTreeSet::from_iter(absent.map(Transfer::get_payload_id)).into_iter()
     }
 }

@@ -114,7 +114,7 @@ impl Offers {
         entry.map(|entry| &entry.offer)
     }
 
-    /// Iterates over the offers whose writes wait for their second region, each with how long it has waited.
+    /// Iterates over the offers whose writes wait for their second region, each with the arrival of its record.
     /// An entry node renews an offer until its write ends, and the record spreads once one region has a quorum.
     pub fn iter_second_region_waits(
         &self,
@@ -124,7 +124,7 @@ impl Offers {
             entry.offer.state != OfferState::Withdrawn && now < entry.updated_at + MAX_RENEWAL_GAP
         });
         renewed.filter_map(|entry| {
-            Some((&entry.offer, entry.updated_at.checked_sub(entry.recorded_at?)?))
+            Some((&entry.offer, entry.recorded_at.filter(|time| *time < entry.updated_at)?))
         })
     }
 

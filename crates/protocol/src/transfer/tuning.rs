@@ -207,6 +207,8 @@ pub const BURST_DURATION: Duration = Duration::from_secs(11);
 pub const MAX_CONGESTION_TIME: Duration = Duration::from_secs(20);
 /// A throttled team's next push is admitted at this backlog, which keeps the links busy until it spreads.
 pub const THROTTLED_BACKLOG: Duration = Duration::from_millis(500);
+/// A team may have this many writes that wait for their second region, for any time.
+pub const MAX_SECOND_REGION_WAITS: usize = 4;
 /// A backlog is an estimate, so a client asks again after this time at most.
 pub const MAX_RETRY_AFTER: Duration = Duration::from_secs(30);
 

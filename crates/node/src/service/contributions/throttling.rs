@@ -28,7 +28,7 @@ impl Node {
         }
         core.check_backlog(self.compute_team_id()).map_err(|Overload { backlog, retry_after }| {
             let message = format!(
-                "team {team:?} pushes faster than the fleet transfers, and its earlier payloads need another {backlog:.1?}; retry in {retry_after:.1?}"
+                "team {team:?} pushes faster than the fleet transfers, with a backlog of {backlog:.1?}; retry in {retry_after:.1?}"
             );
             ApiError::for_throttled_push(message, retry_after)
         })

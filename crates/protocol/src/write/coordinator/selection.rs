@@ -38,6 +38,7 @@ impl Replica {
     /// A hedge would then import the payload again over the same link.
     fn is_queued_in_slow_region(&self, now: Duration, view: WriteView) -> bool {
         self.is_remote_region
+            && matches!(self.status, ReplicaStatus::Preparing { .. })
             && now < self.last_advance + REMOTE_REPLICA_TIMEOUT
             && view.links.iter().all(|(_, link)| !link.is_remote_region() || link.is_peer_slow())
     }
@@ -107,7 +108,8 @@ impl Write {
         let (network_time, is_silent) =
             (replica.get_network_time(view), replica.is_silent(context.now, view));
         let is_stuck = context.now > replica.last_progress + network_time + self.get_disk_time()
-            && !replica.is_queued_in_slow_region(context.now, view);
+            && (self.request.list_uploaded_blobs().is_empty()
+                || !replica.is_queued_in_slow_region(context.now, view));
         let decoding_time = self.get_decoding_time(view, replica);
         // A replica that makes progress is still hedged if a peer finished in a third of its time.
         let is_outpaced = self.replicas.iter().any(|other| {
