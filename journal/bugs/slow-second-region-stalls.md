@@ -9,11 +9,11 @@ other nodes as hedges, and each of them imported the payload again. [Earlier att
 
 **Fix.**
 
-- A node refuses a team's push with `overloaded` while two of its writes from that region wait for their second region, one of them for over 11 s (`check_second_region`).
+- A node refuses a team's push with `overloaded` while over four of its writes from that region wait for their second region, one of them for over 11 s (`check_second_region`).
   No message is new: an offer is renewed until its write ends, so a renewal after the record shows such a wait to every node.
-- A write does not hedge a queued remote replica while all remote peers are slow (`is_queued_in_slow_region`).
+- A push does not hedge a queued remote replica while all remote peers are slow (`is_queued_in_slow_region`).
 
-Simulated, 16 nodes, 120 s, in which the link carries 30 payloads. Each row is one run of seed 0, or of seeds 0 and 1.
+Simulated, 16 nodes, 120 s, in which the link carries 30 payloads. Each row is one run of seed 0, or of seeds 0 and 1, with a threshold of two writes, which was [later raised](two-large-pushes-block-small-push.md).
 
 | Variant | Acknowledged | Most missed pushes |
 |---|---|---|
@@ -29,7 +29,7 @@ Simulated, 16 nodes, 120 s, in which the link carries 30 payloads. Each row is o
 The last row was left out: it gains a quarter of the throughput of an overloaded link, and needs a second rule for deferrals.
 
 **Tests.** `a_slow_region_of_two_advances_under_replacements` and its variant with 8 entry nodes, in `testing/sim/src/lag_tests.rs`. They replace a `should_panic` test that bypassed the
-admission of pushes. Its limit of 20 missed pushes stays, and now counts admitted ones; the tests also require 12 acknowledgements, and that other teams are admitted.
+admission of pushes. Its limit of 20 missed pushes stays, and now counts admitted ones; the tests also require 12 acknowledgements, that every node serves the twelfth push or a later one, and that other teams are admitted.
 
 **Cost.** The link is used at half to two thirds of its rate. Pushes are admitted in groups of about 14, and the last of a group waits for a minute or more.
-A team with two pushes in progress is also refused while the only other region is connected but receives nothing.
+A team with five pushes in progress is also refused while the only other region is connected but receives nothing.
