@@ -10,8 +10,8 @@
 
 ## Cost
 
-- If every node that has received a retraction loses it before any fsync ends, its contribution returns after a version without it. That retraction was never acknowledged. No design can both publish before an fsync and survive
-  the loss of all memory. Waiting for 1 s keeps healthy disks out of this case.
+- A node that loses power before the fsync has an old disk, so a contribution can return after a version without it. [A kill did that too](dropped-contribution-returns-after-kill.md), until a later fix.
+  Waiting for 1 s keeps healthy disks out of this case.
 - A power loss during such an fsync removes that version from the node's history.
 - A disk that hangs serves the contribution for 16 s plus two merges, instead of 1.75 s. It is unready after 5 s, as before.
 

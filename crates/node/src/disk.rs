@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 use anyhow::Result;
 use mergemesh_crdt::Record;
 use mergemesh_protocol::{ReplayedRecords, RestoredState, is_finalization};
-use mergemesh_store::{BlobStore, DataDirectory, RecordLog, Reserve, VersionLog, get_free_size};
+use mergemesh_store::{
+    BlobStore, DataDirectory, LateRecordFile, RecordLog, Reserve, VersionLog, get_free_size,
+};
 use mergemesh_types::{ContributionSet, Hash};
 
 use crate::{
@@ -23,6 +25,7 @@ pub(crate) struct Disk {
     pub directory: DataDirectory,
     pub reserve: Arc<Reserve>,
     pub blobs: BlobStore,
+    pub late_records: LateRecordFile,
     pub pending_bindings: PendingBindings,
     pub member_writer: MemberWriter,
 }
@@ -74,11 +77,11 @@ pub(crate) fn open_disk(
 ) -> Result<(Disk, RecordLog, ReplayedRecords, RestoredState)> {
     let reserve = Arc::new(Reserve::open(&directory.get_path("reserve"))?);
     let (blobs, files) = BlobStore::open(directory.get_path("payloads"), reserve.clone())?;
-    let (record_log, records) = RecordLog::replay(
-        &directory.get_path("records.log"),
-        ReplayedRecords::new,
-        ReplayedRecords::apply_records,
-    )?;
+    let log_path = directory.get_path("records.log");
+    let (mut record_log, mut records) =
+        RecordLog::replay(&log_path, ReplayedRecords::new, ReplayedRecords::apply_records)?;
+    record_log
+        .recover_late_records(&reserve, |late_records| records.apply_records(late_records))?;
     let members = load_members(&directory)?;
     let has_seen_previous_release = record_previous_release(&directory, &members)?;
     // Without the ages, their periods only start again.
@@ -87,6 +90,7 @@ pub(crate) fn open_disk(
         directory,
         reserve,
         blobs,
+        late_records: LateRecordFile::new(&log_path),
         pending_bindings: PendingBindings::default(),
         member_writer: MemberWriter::default(),
     };
@@ -120,6 +124,21 @@ mod tests {
     use mergemesh_crdt::FleetFact;
 
     use super::*;
+
+    #[test]
+    fn a_start_applies_the_late_records_of_the_previous_process() {
+        let root = tempfile::tempdir().unwrap();
+        let start_disk = || open_disk(DataDirectory::open(root.path()).unwrap()).unwrap();
+        let disk = start_disk().0;
+        disk.late_records.append_records(&[Record::from_bytes(b"late")], &disk.reserve).unwrap();
+        drop(disk);
+        // The second start reads the record from the log.
+        for _ in 0..2 {
+            let (_, log, records, _) = start_disk();
+            assert_eq!((records.get_records().get_count(), log.is_damaged()), (1, false));
+            assert!(!root.path().join("records.late").exists());
+        }
+    }
 
     #[test]
     fn a_start_writes_format_6_if_the_log_has_the_finalization() {

@@ -157,6 +157,9 @@ pub struct MergeJob {
     /// Whether that is for a retraction, so that a cancelled job may have begun to merge them. Another
     /// job always follows.
     pub is_deferring: bool,
+    /// The unstored retractions that the set reflects. The job must write them where the next start reads them,
+    /// or fail, so that no contribution returns after a kill. They need no fsync.
+    pub late_retractions: Vec<Record>,
     /// How long the job's writes have already waited for peers, in earlier jobs or beyond a cut's timeout.
     pub discarded_time: Duration,
 }

@@ -23,6 +23,6 @@ pub use directory::{
     key_fingerprints::{KeyConflict, KeyHistory},
 };
 pub use pack::MAX_PACKED_SIZE;
-pub use record_log::RecordLog;
+pub use record_log::{LateRecordFile, RecordLog};
 pub use reserve::{Purpose, Reserve, get_free_size, is_disk_full};
 pub use version_log::{EntrySlots, LogEntry, Publication, VersionLog, sync_paths};

@@ -6,6 +6,7 @@
 mod archive;
 mod frames;
 mod kept_logs;
+mod late_records;
 mod loaded_records;
 mod snapshot;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use std::{
 use mergemesh_crdt::{Record, RecordArchive, SharedArchive};
 use serde::de::DeserializeOwned;
 
+pub use self::late_records::LateRecordFile;
 use self::{
     archive::{LogArchive, create_location, describe_damage, exit_after_loss},
     frames::{Frame, PART_SIZE, Prefix, Scan, get_frame_size, write_frame},

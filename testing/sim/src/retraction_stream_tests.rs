@@ -11,6 +11,20 @@ use crate::{
     world::World,
 };
 
+/// Starts the push of the payload whose hash repeats `byte`, and returns its retraction.
+fn push_payload(world: &mut World, pool_id: Hash, byte: u8) -> WriteRequest {
+    let payload = BlobRef { hash: Hash([byte; 32]), size: 1000 };
+    let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 1 };
+    world.send_request(0, push.create_request(Some(0)), 0);
+    let contribution_id = derive_contribution_id(&payload.hash, 0);
+    WriteRequest::Retract {
+        pool_id,
+        contribution_id,
+        requester: create_requester(1),
+        conflict_id: None,
+    }
+}
+
 /// Returns a fleet that serves `push_count` contributions, and their retractions.
 fn start_fleet(node_count: usize, push_count: u8) -> (World, Vec<WriteRequest>) {
     let scenario = Scenario {
@@ -23,17 +37,9 @@ fn start_fleet(node_count: usize, push_count: u8) -> (World, Vec<WriteRequest>) 
     world.start_joined_fleet().unwrap();
     let pool_id = world.create_pool_everywhere("pool").unwrap();
     let retractions = Vec::from_iter((1..=push_count).map(|byte| {
-        let payload = BlobRef { hash: Hash([byte; 32]), size: 1000 };
-        let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 1 };
-        world.send_request(0, push.create_request(Some(0)), 0);
+        let retraction = push_payload(&mut world, pool_id, byte);
         world.run_for(Duration::from_millis(100)).unwrap();
-        let contribution_id = derive_contribution_id(&payload.hash, 0);
-        WriteRequest::Retract {
-            pool_id,
-            contribution_id,
-            requester: create_requester(1),
-            conflict_id: None,
-        }
+        retraction
     }));
     world.run_for(Duration::from_secs(20)).unwrap();
     assert_eq!(list_served_counts(&world), vec![usize::from(push_count); node_count]);
@@ -81,4 +87,32 @@ fn a_stream_of_retractions_withdraws_no_pool_on_slow_disks() {
         world.faults.edit_condition(node).disk_delay = Duration::from_secs(2);
     }
     assert_stream_is_served(&mut world, retractions);
+}
+
+#[test]
+fn a_stream_that_retracts_unpublished_pushes_does_not_stop_publication() {
+    let (mut world, retractions) = start_fleet(6, 1);
+    let WriteRequest::Retract { pool_id, .. } = retractions[0] else { unreachable!() };
+    for node in world.list_nodes() {
+        world.faults.edit_condition(node).merge_delay = Duration::from_secs(3);
+    }
+    let mut retraction = push_payload(&mut world, pool_id, 100);
+    for byte in 101..160 {
+        world.run_for(Duration::from_millis(500)).unwrap();
+        if byte == 104 {
+            push_payload(&mut world, pool_id, 2);
+        }
+        let next_retraction = push_payload(&mut world, pool_id, byte);
+        world.run_for(Duration::from_millis(500)).unwrap();
+        world.send_request(0, std::mem::replace(&mut retraction, next_retraction), 0);
+        // The push that is never retracted has had 25 s.
+        if byte == 129 {
+            for (node, process) in world.iter_processes() {
+                let served = &process.pools[&pool_id].get_served().unwrap().contributions;
+                let is_served = served.iter().any(|it| it.payload_hash == Hash([2; 32]));
+                assert!(is_served, "node{node} does not serve the push");
+            }
+        }
+    }
+    assert_eq!(world.report.withdrawal_count, 0);
 }

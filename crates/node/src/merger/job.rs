@@ -30,6 +30,8 @@ impl Merger {
             describe_failure(error);
             MergeFailure::UnsupportedRecipe
         })?;
+        (self.disk.late_records.append_records(&job.late_retractions, &self.disk.reserve))
+            .map_err(describe_disk_failure)?;
         pool.stripe_queue.cancel_warm_up();
         if job.must_rebuild {
             self.discard_computed_state(pool);

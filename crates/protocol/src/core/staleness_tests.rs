@@ -297,6 +297,18 @@ fn a_slow_disk_publishes_received_retractions_and_keeps_their_payloads() {
 }
 
 #[test]
+fn a_job_has_the_record_of_each_late_retraction_that_its_set_reflects() {
+    let (mut fixture, pool_id) = start_published_pool(&[2, 3]);
+    let records = vec![create_retraction_record(pool_id, create_payload(2))];
+    fixture.receive_message(1, Message::Records(records.clone()));
+    let job = fixture.run_for(Duration::from_millis(1200)).into_iter().find_map(|it| match it {
+        Effect::Merge(job) => Some((job.contributions.len(), job.late_retractions)),
+        _ => None,
+    });
+    assert_eq!(job, Some((1, records)));
+}
+
+#[test]
 fn a_late_retraction_that_the_disk_then_refuses_stops_the_pool_and_does_not_return() {
     let (mut fixture, pool_id) = start_published_pool(&[2]);
     let records = vec![create_retraction_record(pool_id, create_payload(2))];

@@ -1,7 +1,7 @@
 //! The retractions that versions reflect before a slow disk has stored them.
 //!
 //! Only publishers read them. The records, the payloads and the plans of writes stay as they are, so a
-//! retraction that no disk ever stores deletes nothing.
+//! retraction that no disk ever stores deletes nothing. Each job writes them to a file without an fsync.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,9 +10,9 @@ use mergemesh_types::{Hash, derive_contribution_id};
 
 use crate::records::decode_removal;
 
-/// The contributions of one pool, by id, each with the time since which jobs omit it.
+/// The contributions of one pool, by id, each with its retraction and the time since which jobs omit it.
 #[derive(Default)]
-pub(super) struct LateRetractions(BTreeMap<Hash, Duration>);
+pub(super) struct LateRetractions(BTreeMap<Hash, (Record, Duration)>);
 
 /// Returns the id of the contribution in `set` that `record` retracts. It is `None` while `set` lacks a batch
 /// that the record relies on, since a version without the contribution would then have a part of a write.
@@ -35,13 +35,17 @@ impl LateRetractions {
     }
 
     pub fn iter_start_times(&self) -> impl Iterator<Item = (&Hash, Duration)> {
-        self.0.iter().map(|(id, time)| (id, *time))
+        self.0.iter().map(|(id, (_, time))| (id, *time))
+    }
+
+    pub fn list_records(&self) -> Vec<Record> {
+        self.0.values().map(|(record, _)| record.clone()).collect()
     }
 
     /// Returns whether `id` is new.
-    pub fn insert_id(&mut self, id: Hash, now: Duration) -> bool {
+    pub fn insert_retraction(&mut self, id: Hash, record: &Record, now: Duration) -> bool {
         let is_new = !self.contains_id(&id);
-        self.0.entry(id).or_insert(now);
+        self.0.entry(id).or_insert_with(|| (record.clone(), now));
         is_new
     }
 

@@ -361,7 +361,11 @@ impl Publishers {
             let pool =
                 view.pools.get_pool(&pool_id).filter(|_| self.publishers.contains_key(&pool_id));
             if let Some(id) = pool.and_then(|pool| find_retracted_id(&pool.contributions, record))
-                && self.late_retractions.entry(pool_id).or_default().insert_id(id, now)
+                && self
+                    .late_retractions
+                    .entry(pool_id)
+                    .or_default()
+                    .insert_retraction(id, record, now)
                 && let Some((publisher, view)) = self.get_with_view(now, view, &pool_id)
             {
                 publisher.update_contribution(view, &id);

@@ -63,7 +63,11 @@ pub(super) struct Publisher {
     first_discard_time: Option<Duration>,
     /// From when the node asks for a pause of retractions. `None` until that job.
     pause_request_time: Option<Duration>,
-    /// Whether such a retraction was stored since the last attempt to defer writes for one.
+    /// When a job was first discarded for a contribution that the published version lacks.
+    unpublished_discard_time: Option<Duration>,
+    /// From when the node asks for a pause because of such jobs. They withdraw no version.
+    starvation_time: Option<Duration>,
+    /// Whether a retraction from the published version was stored since the last attempt to defer writes for one.
     has_unplanned_retraction: bool,
     /// A plan visits every unpublished write, so a running job is not preempted before this time.
     next_preemption_check: Duration,
@@ -266,8 +270,8 @@ impl Publisher {
 
     /// A pause does not help a blocked pool. A merge that hangs ends its requests after a timeout.
     pub fn needs_retraction_pause(&self, now: Duration) -> bool {
-        self.pause_request_time
-            .is_some_and(|time| (time..time + MAX_RETRACTION_DELAY).contains(&now))
+        ([self.pause_request_time, self.starvation_time].into_iter().flatten())
+            .any(|time| (time..time + MAX_RETRACTION_DELAY).contains(&now))
             && !self.is_blocked()
             && !self.prerequisites.is_waiting()
             && self.jobs.get_persistent_failure().is_none()
@@ -319,10 +323,12 @@ impl Publisher {
             Err(MergeFailure::Cancelled) => {}
             Err(failure) => return self.handle_merge_failure(context, failure),
         }
-        let is_valid = !self.ready.has_removal()
-            && !self.is_blocked()
-            && !self.has_unstored_retraction(view.set, gossip);
-        let Some(output) = result.ok().filter(|_| is_valid) else {
+        let is_invalidated =
+            self.ready.has_removal() || self.has_unstored_retraction(view.set, gossip);
+        let Some(output) = result.ok().filter(|_| !is_invalidated && !self.is_blocked()) else {
+            if is_invalidated && self.retraction_time.is_none() {
+                self.record_unpublished_discard(context.now);
+            }
             let invalidation_time = job.invalidation_time.unwrap_or(context.now);
             self.discard_result(context, job.is_preempted && result.is_err(), invalidation_time);
             return None;
@@ -333,6 +339,14 @@ impl Publisher {
             self.publish_version(context, view, output);
         }
         None
+    }
+
+    /// No served contribution waits for the next job, so only a further discarded one starts a pause.
+    fn record_unpublished_discard(&mut self, now: Duration) {
+        let first_time = *self.unpublished_discard_time.get_or_insert(now);
+        if now >= first_time + self.jobs.get_pause_request_delay(0) {
+            self.starvation_time.get_or_insert(now);
+        }
     }
 
     /// A job that `is_preempted` does not show that retractions arrive faster than merges finish.
@@ -370,6 +384,7 @@ impl Publisher {
         let (pool_id, merged) = (self.pool_id, self.ready.get_merged());
         (self.delays_readiness, self.is_withdrawn, self.retraction_time) = (false, false, None);
         (self.retracted_ids, self.first_discard_time, self.pause_request_time) = Default::default();
+        (self.unpublished_discard_time, self.starvation_time) = (None, None);
         let histogram = &mut context.counters.publish_latency;
         self.unpublished.record_publication(|id| merged.contains_id(id), context.now, histogram);
         context.counters.published_versions += 1;

@@ -65,6 +65,7 @@ impl TestOwner {
             has_removal: false,
             is_partial: false,
             is_deferring: false,
+            late_retractions: Vec::new(),
             discarded_time: Default::default(),
         };
         self.merger.run_merge(&job, &self.pool, None).unwrap();

@@ -126,6 +126,7 @@ impl Publisher {
             has_removal: has_removal || self.jobs.is_deferring(),
             is_partial: !deferred.is_empty(),
             is_deferring: self.jobs.is_deferring(),
+            late_retractions: view.late_retractions.list_records(),
             discarded_time: self.jobs.get_unpublished_time().max(overdue_time),
         }));
         true

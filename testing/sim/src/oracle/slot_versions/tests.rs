@@ -44,6 +44,7 @@ impl World {
             has_removal: false,
             is_partial: true,
             is_deferring: false,
+            late_retractions: Vec::new(),
             discarded_time: Duration::ZERO,
         }
     }
