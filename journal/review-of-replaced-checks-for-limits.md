@@ -11,3 +11,19 @@ and with the binary and the package of `ea000191` (13 failed).
 | `LazyAttribute` with `is_warm=True` | As strict against wrong outputs, with another assertion | It expected equality with a fresh load. `test_refuses_a_cache_from_before_the_first_follower` requires a refusal for 6 types, which the file's contract allows, and equality for a second follower. All 6 fail at `ea000191`. No case accepted a warm cache that `train()` clears, which [hid a regression](bugs/live-model-refuses-cache-that-train-clears.md) |
 
 `UnflaggedBuffer` is a new expected failure for a known issue, and replaces no passing case.
+
+## Slow disks, streams of retractions and back-pressure
+
+Another independent model-run review read these checks at `8253c558`. It wrote none of them, and did not run them. Its verdicts describe that commit.
+
+| Check | Verdict | Reason |
+|---|---|---|
+| `a_disk_that_hangs_…` | Not as strict | The bound of 2 s became 16.25 s, which follows a weaker promise. The new window is tight, and it adds the cause and the publication. No test restarted a node after a late publication, which [hid a regression](bugs/dropped-contribution-returns-after-kill.md) |
+| `the_wait_of_a_shared_merge_…` | As strict | The boundary is the same: false at 3.6 s, true at 3.9 s. The added job hides a weaker rule, that a first discarded job never withdraws. The boundary of `PAUSE_ONSET_TIME` is not tested |
+| `retraction-stream` | Stricter on reads | It also requires a new sequence. No scenario shows the withdrawal of an outpaced pool on real nodes any more, nor that a merge was discarded or a pause happened. It should poll `mergemesh_ready`, since `/readyz` is 200 if a whole region is outpaced. It retracts only published contributions, which [left a gap](bugs/retractions-of-unpublished-pushes-stop-publication.md) |
+| `unstored-retraction` | As strict | A constant was inlined. As before, it has no bound of 2 s. The removal of `read_after_withdrawal` makes other scenarios stricter |
+| `slow-fsyncs` | New, and easier than its first form | That form failed, and one stall then replaced 3 s for every fsync: a change of the workload after a failure, which the journal discloses. Serving the old version during the stall passes; only `retraction_waits_for_stalled_fsync` forbids it. It has no kill or power loss in the stall, no single slow node, and no stall above 16 s |
+| `oracle/outpacing.rs` | Not as strict | The 16.75 s applies whenever any job runs, also one that still has the contribution, or for a retraction whose batch is unstored, where 2 s are promised. A withdrawal is required later than before, but still excused from the old time. Nothing requires a pause, or bounds its delay |
+| The oracle's omissions for late retractions | Not as strict, as the design requires | They cover only queued retractions, after 1 s. `has_unstored_removal` still excuses every withdrawal after 1.75 s, so only the directed tests would notice a revert of the fix. `apply_late_retractions` accepts an omission without its batch, which the product rejects and one unit test covers |
+| `lag_tests.rs`, two regions | Another claim | The limit of 20 counts only admitted pushes, of which there are about 14 at once, so it can hardly fail. It replaces an expected failure. It lacks a lag in seconds, the regions of the acknowledgements, a real push of another team, a small push after two large ones, and a stalled replica. `assert_nodes_advance` became stricter |
+| `a_node_that_skips_links_…` | Accepted, though weaker on one point | At 3e43869e seed 0 had to pass step 200. Now one seed may end at 141 if the mean of three is over 200. Otherwise it is stricter: 3 seeds, and a mean and a maximum over all 300 pushes |
