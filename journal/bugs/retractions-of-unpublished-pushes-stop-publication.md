@@ -6,4 +6,5 @@
 - **Fix:** Such a node also asks for a pause when a job is discarded over 1 s plus one merge after the first one. It withdraws nothing, since its version has no retracted contribution.
 - **Tests:** `a_stream_that_retracts_unpublished_pushes_does_not_stop_publication`, and the script `retractions_of_unpublished_pushes_stop_publication`.
 - **Cost:** The retractions of such a stream, and others in that pool, wait for a merge. That includes the first merge of a starting node.
-- **Limit:** A node asks for at most 20 s, as for published contributions. A longer merge waits for a gap in the stream. A renewal would delay every retraction by 20 s and still publish nothing.
+- **Open:** A node asks for at most 20 s, as for published contributions, so a longer merge waits for a gap in the stream. A renewal was rejected without a trial: an entry node delays a retraction by at most 20 s,
+  so it would still discard that merge. `a_merge_that_outlasts_the_pause_is_published_during_a_stream_of_unpublished_pushes` is the expected failure.

@@ -89,15 +89,15 @@ fn a_stream_of_retractions_withdraws_no_pool_on_slow_disks() {
     assert_stream_is_served(&mut world, retractions);
 }
 
-#[test]
-fn a_stream_that_retracts_unpublished_pushes_does_not_stop_publication() {
+/// Replaces a push by a retraction each second. Every node must serve another push within `timeout_seconds`.
+fn assert_push_is_served_during_stream(merge_seconds: u64, timeout_seconds: u8) {
     let (mut world, retractions) = start_fleet(6, 1);
     let WriteRequest::Retract { pool_id, .. } = retractions[0] else { unreachable!() };
     for node in world.list_nodes() {
-        world.faults.edit_condition(node).merge_delay = Duration::from_secs(3);
+        world.faults.edit_condition(node).merge_delay = Duration::from_secs(merge_seconds);
     }
     let mut retraction = push_payload(&mut world, pool_id, 100);
-    for byte in 101..160 {
+    for byte in 101..135 + timeout_seconds {
         world.run_for(Duration::from_millis(500)).unwrap();
         if byte == 104 {
             push_payload(&mut world, pool_id, 2);
@@ -105,8 +105,7 @@ fn a_stream_that_retracts_unpublished_pushes_does_not_stop_publication() {
         let next_retraction = push_payload(&mut world, pool_id, byte);
         world.run_for(Duration::from_millis(500)).unwrap();
         world.send_request(0, std::mem::replace(&mut retraction, next_retraction), 0);
-        // The push that is never retracted has had 25 s.
-        if byte == 129 {
+        if byte == 104 + timeout_seconds {
             for (node, process) in world.iter_processes() {
                 let served = &process.pools[&pool_id].get_served().unwrap().contributions;
                 let is_served = served.iter().any(|it| it.payload_hash == Hash([2; 32]));
@@ -115,4 +114,15 @@ fn a_stream_that_retracts_unpublished_pushes_does_not_stop_publication() {
         }
     }
     assert_eq!(world.report.withdrawal_count, 0);
+}
+
+#[test]
+fn a_stream_that_retracts_unpublished_pushes_does_not_stop_publication() {
+    assert_push_is_served_during_stream(3, 25);
+}
+
+#[test]
+#[should_panic(expected = "does not serve the push")]
+fn a_merge_that_outlasts_the_pause_is_published_during_a_stream_of_unpublished_pushes() {
+    assert_push_is_served_during_stream(50, 120);
 }
