@@ -44,8 +44,10 @@ fn qualify_values(
         }
     }
     // Concurrent writes can exceed the limit together, so only a set of keys that grows is limited.
+    // Qualified keys don't count, or a team could fill the version to keep another's score out.
+    keys.retain(|key| Annotation::unqualify_key(key) == key);
     let limit = keys.len().max(MAX_KEYS_PER_VERSION);
-    keys.extend(values.keys().cloned());
+    keys.extend(request.values.keys().cloned());
     (keys.len() <= limit)
         .then_some(values)
         .ok_or(AnnotationError::TooManyKeys { key_count: keys.len() })
@@ -87,6 +89,10 @@ impl Planner<'_> {
                 // The policy's refusal comes first, since no other key would pass it.
                 Action::new(ActionKind::Annotation).check_policy(pool, &request.requester)?;
                 let values = qualify_values(annotations, request, observed_sequence)?;
+                if values != request.values && !self.records.get_fleet_facts().is_finalized(7) {
+                    let feature = "a second team's value of a key";
+                    return Err(PoolError::RequiresFinalization { feature }.into());
+                }
                 self.create_record(&Operation::Annotate(Annotation { values, ..annotation }))
             }
         });

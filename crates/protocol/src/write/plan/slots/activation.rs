@@ -53,6 +53,11 @@ impl SlotPlanner<'_> {
         // A plain push is no slot write that a `Keep` could name, so a new write ends its conflict.
         let is_unchanged =
             own.is_live() && !is_weight_changed && !self.set.has_concurrent_plain_push(&id, &live);
+        // A write could displace a simultaneous push without a guard, which takes no reservation.
+        if is_unchanged && guard == SlotGuard::default() {
+            let is_duplicate = !self.resolve_weight_conflicts(id);
+            return Ok(Plan { is_duplicate, ..self.confirm_contribution(id, None) });
+        }
         // The orders of different slots are unrelated, so each live one needs the new weight.
         let mut slots = self.set.list_activated_slots(&id, &own);
         let own_slots = BTreeSet::from_iter(slots.clone());

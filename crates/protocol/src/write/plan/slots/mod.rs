@@ -2,8 +2,8 @@
 //!
 //! A request's **write id** is the same in all its attempts. If the pool has a batch with that id,
 //! the request is a duplicate, and only confirms 3 copies again. Otherwise it must name the current
-//! head, or none. A request writes even if the value stays, so that no delayed request undoes it.
-//! A repeated push without a guard only confirms the slot's head, since it never takes its slot back.
+//! head, or none. A request with a guard writes even if the value stays, so that no delayed request
+//! undoes it. One without a guard cannot be told from a retry, and then only confirms the slot's head.
 
 mod activation;
 mod confirmation;

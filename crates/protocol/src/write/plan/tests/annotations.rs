@@ -122,8 +122,18 @@ fn a_team_writes_no_key_of_an_admin() {
 }
 
 #[test]
-fn a_requirement_needs_the_score_of_each_team_or_that_of_an_admin() {
+fn a_second_teams_value_needs_a_fleet_in_which_every_node_reads_it() {
     let (mut node, pool_id) = create_finalized_node();
+    annotate_version(&mut node, pool_id, ("research", false), "accuracy=0.99").unwrap();
+    let error = annotate_version(&mut node, pool_id, ("evaluation", false), "accuracy=0.2").err();
+    assert!(matches!(error, Some(WriteError::Pool(PoolError::RequiresFinalization { .. }))));
+}
+
+#[test]
+fn a_requirement_needs_the_score_of_each_team_or_that_of_an_admin() {
+    let fact = mergemesh_crdt::FleetFact::Finalized { wire_version: 7 };
+    let mut node = create_node(&[&[Record::new(1, &fact.into_operation())]]);
+    let (pool_id, _) = create_pool(&mut node, 0);
     let [first, second, admin] = [("research", false), ("evaluation", false), ("operators", true)];
     for (author, pair, expected_values, is_met) in [
         (first, "accuracy=0.99", &["0.99"][..], true),
