@@ -123,3 +123,15 @@ Three runs of 60 writes for each build, on different machines, with the seeds 27
 | CPU time for a write on the median node | 1.84 to 1.88 | 0.79 to 0.95 | 0.45 | **Missed** |
 | CPU time for a checkpoint in the client | 1.43 to 1.49 | 0.98 to 1.01 | 0.5 | **Missed** |
 | Bytes that clients sent, in times the entropy | 1.95 to 2.72 | 1.19 to 1.30 | 1.3 | Met |
+
+## `dare_ties`, repeated
+
+One pair of runs had suggested a regression: 11.4 / 18.2 against 7.9 / 16.1 s. Three alternating pairs of 60 s, each with its commit's own harness and the seeds 4100000001 to 4100000003, show none that is consistent.
+They also include the reservation of slot pushes, as far as the harness's pushes take one. With 12 writes a run they cannot exclude a longer tail, and the second pair waited heavily for the host's CPUs.
+
+| | `3e43869e` | `3b37f70e` |
+|---|---|---|
+| Time to fleet | 7.0 / 12.3, 9.0 / 12.5, 9.1 / 14.4 | 7.0 / 11.2, 8.0 / 12.6, 9.3 / 18.1 |
+| Acknowledgement of a checkpoint | 3.1 / 6.3, 4.5 / 6.2, 5.0 / 11.3 | 3.1 / 7.1, 4.3 / 6.7, 4.4 / 9.6 |
+| The retraction's time to fleet | 3.8, 4.1, 4.3 | 4.2, 3.9, 4.4 |
+| CPU s for a write on the median node | 1.23, 1.23, 0.89 | 1.17, 1.24, 0.94 |
