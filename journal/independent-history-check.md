@@ -15,6 +15,7 @@ the loss of every pool after read errors, an eviction by a refused push, and bac
 | Commit | Histories | Writes | Faults | Hashed downloads | Checks | Violations |
 |---|---|---|---|---|---|---|
 | ea000191 | 23 | 8,839 | 503 | 21,844 | 503,528 | Three histories had a wait that succeeds for a lost write, and one the eviction below. No loss, divergence or crash |
+| 3b37f70e, seed 31, without `full-disks` | 6 | 1,702 | 128 | 5,107 | 100,422 | None |
 
 ## A changed check
 
