@@ -66,15 +66,15 @@ lint_rust() {
     CARGO_TARGET_DIR=$defects_directory run_step cargo clippy --locked --workspace --all-targets -- -D warnings
 }
 
-# Runs the formatters, the Python linters and the function $1 beside `cargo build` with the other
+# Runs rustfmt, and the functions $1 and $2 beside `cargo build` with the other
 # arguments. The crates form a chain, so one build leaves most cores idle.
 lint_and_build() {
     run_step cargo fmt --all --check
-    lint_python &
-    local python_job=$!
     "$1" &
+    local python_job=$!
+    "$2" &
     local rust_job=$!
-    run_step cargo build --locked --workspace "${@:2}"
+    run_step cargo build --locked --workspace "${@:3}"
     wait "$python_job"
     wait "$rust_job"
 }

@@ -9,6 +9,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -40,11 +41,13 @@ def run_script(name: str, arguments: argparse.Namespace) -> int:
 
 def check_script(name: str, mode: str | None, arguments: argparse.Namespace) -> str:
     """Returns `passed` for the expected result, and `skipped` for another one that a race can cause."""
+    start_time = time.monotonic()
     status = run_script(name, arguments)
     expected_status = int(mode is not None and not arguments.control)
     outcome = "passed" if status == expected_status else "skipped" if mode == "timed" else "failed"
     result = STATUS_NAMES.get(status, f"set-up error {status}")
-    print(f"{outcome:7} {name}: {result}, expected {STATUS_NAMES[expected_status]}", flush=True)
+    duration = time.monotonic() - start_time
+    print(f"{outcome:7} {name}: {result}, expected {STATUS_NAMES[expected_status]}, {duration:.0f} s", flush=True)
     return outcome
 
 
