@@ -19,7 +19,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | deactivation_acknowledged_with_one_copy | One replica has a deactivation's payload, or an unpin's base | [Fixed](bugs/deactivation-acknowledged-with-one-copy.md): `a_deactivation_exempts_no_replica_from_its_payload`. Design for the unpin, which must pass full disks, and whose base was durable before ([promise 3](../docs/internals/promises.md#durability-p1)) |
 | rollback_payloads_evicted_early | Replaced payloads go before 24 h | [Design](../docs/reference/retention.md): a full disk would otherwise refuse new pushes. A pin keeps them |
 | deleted_pool_evicted_before_its_period | A deleted pool's files go before 7 days | [Design](../docs/reference/pools.md#deletion), for the same reason |
-| upgrade_rollback_leaves_no_payload | A rollback across a partition leaves an inactive contribution without a payload | [Fixed](bugs/partitioned-rollback-of-moved-push-keeps-no-payload.md) once any release has finalized the fleet: `some_side_of_a_partition_holds_the_payload_of_each_live_or_inactive_contribution`. Open before that, without a test |
+| upgrade_rollback_leaves_no_payload | A rollback across a partition leaves an inactive contribution without a payload | [Fixed](bugs/partitioned-rollback-of-moved-push-keeps-no-payload.md) once any release has finalized the fleet: `some_side_of_a_partition_holds_the_payload_of_each_live_or_inactive_contribution`. Open before that: `a_rollback_before_any_finalization_requires_no_payload_that_the_other_side_has_replaced` |
 | unleased_removal_expires_payload | A contribution that is removed and concurrently replaced expires | [No fix](unleased-removals.md#the-rule): the other side may have evicted it before the heal. It is listed as `replaced` |
 | unpin_removes_concurrent_pin | An unpin removes its team's pin on the other side of a partition | [Fixed](bugs/unpin-removes-concurrent-repin.md) for a repeated pin: `an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_their_team`. Open for a first one: `unpin_removes_concurrent_first_pin` |
 | open_eviction_seeds | Seeds 52009077 and 53008734 deleted files early after a restart | Open, without a test. [They](fault-testing.md) were never diagnosed, and replay only at their commit |
@@ -54,13 +54,13 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | hub_cache_has_wrong_label | Hub clients check no hash, and may cache a version as the previous one | [No fix](../docs/reference/hub-protocol.md#limits-of-hub-clients) in a node: the client resolves the name twice, and its second request equals a new download |
 | digest_omits_config | Two sides of a partition set different config files under one digest | [Design](../docs/reference/checkpoints.md#config-and-tokenizer-files): a digest must keep its meaning. A lockfile has the files' hashes |
 | partition_winner_overrides_rollback | At a heal, an acknowledged write loses its slot or channel | [No fix](../docs/reference/slots.md#partitions) while both sides accept writes, since a slot has one value. The loser is kept and listed |
-| rollback_misses_old_write | A lagging node publishes a rollback without an old write to another slot | [Open](../docs/internals/publishing.md#writes-that-rely-on-others), without a test. It needs over 1,024 other slots and concurrent writes |
-| first_version_splits_rollback | A starting node with a full disk publishes a part of a rollback | [Open](bugs/first-version-splits-rollback.md), without a test |
+| rollback_misses_old_write | A lagging node publishes a rollback without an old write to another slot | [Open](../docs/internals/publishing.md#writes-that-rely-on-others): `a_rollback_awaits_an_old_write_that_a_concurrent_one_outnumbers`. It needs over 1,024 other slots and concurrent writes |
+| first_version_splits_rollback | A starting node with a full disk publishes a part of a rollback | [Open](bugs/first-version-splits-rollback.md): `a_first_version_on_a_full_disk_has_all_or_none_of_a_rollback` |
 | write_published_in_parts | After 20 s, a node publishes a write without the records that it relies on | [Design](../docs/internals/publishing.md#writes-that-rely-on-others): no reachable peer has them, and lost ones would block the pool for good |
 | unguarded_http_retry_undoes_write | A delayed HTTP request without a head undoes a later write | [No fix](../docs/reference/http-api.md#delayed-attempts): it equals a new request. Both clients send the head |
 | proxy_retry_reports_refused | A load balancer's retry gets `refused` for a saved write | [No fix](../docs/operations/deploy.md): a cut-off node cannot tell it from a first attempt, and the client sees one response |
-| guard_skips_retractions_in_large_sets | With over 50,000 contributions, a write checks only some retractions at its replicas. A repeated team retraction confirms 20,000 | Open, without a test: [the guard](write-guards.md) and [the repetition](bugs/repeated-team-retraction-is-not-durable.md) must fit one message |
-| resubmission_forgets_early_revisions | A node without the records of a revision that is over 64 resubmissions old shows its slot's predecessor | [Open](bugs/seed-52009110.md), without a test: `SUPERSEDED_REVISION_COUNT` |
+| guard_skips_retractions_in_large_sets | With over 50,000 contributions, a write checks only some retractions at its replicas. A repeated team retraction confirms 20,000 | Open, in `write/plan/tests/size_limits.rs`: [the guard](write-guards.md) and [the repetition](bugs/repeated-team-retraction-is-not-durable.md) must fit one message |
+| resubmission_forgets_early_revisions | A node without the records of a revision that is over 64 resubmissions old shows its slot's predecessor | [Open](bugs/seed-52009110.md): `a_winner_is_retracted_after_any_number_of_resubmissions` |
 | outdated_node_ready_after_finalize | A node of the previous release stays ready after a finalization | [No fix](../docs/reference/fleet.md#finalization): it runs the released code, which only a record can stop |
 | upgrade_cancels_admin_write | A deactivation cancels an admin's concurrent write at a node of d9e2014f | [No fix](../docs/reference/slots.md#partitions): that record names no role. This release does not link with such a node |
 | digest_rollback_takes_stale_slots | After a restart, a rollback by digest restores earlier slots, so a run's next checkpoint counts beside its predecessor | [Open](bugs/restart-forgets-slots-of-digest.md): `restart_forgets_slots_of_digest` |
@@ -122,10 +122,10 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | mass_join_exceeds_link_limit | In a join of 1,000 nodes, one has 280 links | [Design](bugs/mass-join-exceeds-simulated-link-limit.md) while its region is small: `the_first_member_of_a_region_has_many_links_only_until_the_others_have_joined` |
 | writes_after_large_rollbacks_impossible | Large rollbacks and forks, and some writes after two large rollbacks, give `too_large` | Design for [rollbacks](../docs/reference/slots.md#rollback) and [forks](../docs/reference/forks.md#forks). [Open](bugs/write-after-two-large-rollbacks-fails.md) for the later writes; `write_after_two_large_rollbacks_fails` accepts the refusal |
 | team_deactivation_blocked | `deactivate --team` waits or gives `disk_full` | [Design](../docs/reference/slots.md#states): it stores its payloads on 3 nodes. A retraction needs no space |
-| short_listings_overloaded | A burst of listings gets `overloaded` | [Open](bugs/short-listings-are-refused-in-burst.md): `short_listings_are_refused_in_burst` |
+| short_listings_overloaded | A burst of listings gets `overloaded` | [Fixed](bugs/short-listings-are-refused-in-burst.md): `short_listings_are_refused_in_burst` |
 | hub_lora_false_conflict | A Hub-loaded run's saved adapter gets `conflict` | [Open](lineage.md#open-a-saved-lora-adapter-of-a-hub-loaded-run): `hub_lora_cannot_replace_own_checkpoint` |
 | independent_checkpoint_refused | A checkpoint from the base is refused as a continuation | [No fix](bugs/independent-checkpoint-is-refused.md) for a run that has learned the merge: a continuation can have its bytes. Open among many similar runs: the `should_panic` test of `crates/checkpoint/src/lineage/regression.rs` |
-| valid_models_refused | Five architectures and 37 of 5,104 resaved configs are refused | [Open](loaded-forms.md), without a test. `scripts/sweep_architectures.py` finds them |
+| valid_models_refused | Five architectures and 37 of 5,104 resaved configs are refused | [Open](loaded-forms.md): `test_accepts_a_state_dict_whose_submodel_has_its_own_renaming_rules`. `scripts/sweep_architectures.py` finds them |
 | old_hub_loads_refuse_each_other | Loads of older Hub clients refuse each other, and downloads by commit are not retried | [Design](../docs/reference/hub-protocol.md#limits-of-hub-clients) for the first, which would otherwise mix shards. Open for the second: `hub_download_by_commit_is_not_retried` |
 | cache_deletes_parent | The cache evicts the parent of a run that pushes nothing for 7 days | [Fixed](bugs/cache-deletes-parent-in-use.md) for `PushCallback`: `test_a_run_keeps_a_gone_parent_that_the_cache_has_evicted`. Other jobs keep [a pulled copy](../docs/reference/parents.md#naming-the-parent) |
 | full_disk_ends_download | A full disk ends a download for the next model | [No fix](full-disks.md): it has room for one model, and a retraction needs that |

@@ -32,7 +32,9 @@ The design behind the files in `bugs/` that link here. docs/reference/retention.
 
 ## Limits
 
-- A merge during an upload evicts for the space that the upload has borrowed, also if the upload is then refused.
+- A merge during an upload evicts for the space that the upload has borrowed, also if the upload is then refused. This comes from reading the code. A script stalled an upload of 8 MiB on one of
+  3 full disks during a deactivation, and each node kept 1 of its 7 payloads, also without the upload: the saved write that starts a merge evicts for the whole headroom, which is larger than that loan. It should show only
+  where a quarter of the disk is smaller than the models.
 - An upload that is too large for the reserve evicts before its values are compared with the base and with earlier merges, since that needs its file.
 - A pin or a promotion evicts for its model only if the entry node holds all payloads of the version.
 - Only the entry node checks the space of a new pool, a fork or a restore.

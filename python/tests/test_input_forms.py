@@ -6,6 +6,8 @@
 import dataclasses
 import json
 import shutil
+import subprocess
+import sys
 
 import peft
 import pytest
@@ -13,7 +15,7 @@ import torch
 import transformers
 from safetensors.torch import load_file, save_file
 
-from product import create_client, run_command
+from product import REPOSITORY_ROOT, create_client, run_command
 from small_models import build_model, perturb_parameters
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::RuntimeWarning")
@@ -278,3 +280,11 @@ def test_merges_and_pulls_a_diffusers_adapter(prefix, suffixes, alpha, cluster, 
     expected = weight + (alpha or 2) / 2 * factor_b @ factor_a
     merged = load_file(tmp_path / "pulled" / weights_name)
     torch.testing.assert_close(merged, {"attn.to_q.weight": expected})
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_accepts_a_state_dict_whose_submodel_has_its_own_renaming_rules():
+    command = [sys.executable, REPOSITORY_ROOT / "scripts/sweep_architectures.py", "mask2former"]
+    flags = ["--task=encoder", "--kinds=state_dict", "--jobs=1"]
+    report = subprocess.run([*command, *flags], capture_output=True, text=True, check=True).stdout
+    assert "state_dict: {'correct': 1}" in report

@@ -122,6 +122,17 @@ def test_omits_the_rounding_error_of_an_unmerged_adapter(client, pool):
         client.push(pool, model, slot="other")
 
 
+@pytest.mark.xfail(raises=mergemesh.InvalidInputError, strict=True, reason="a known issue")
+def test_omits_the_rounding_error_of_an_unmerged_adapter_in_16_bits(client, pool):
+    build_model().bfloat16().save_pretrained("half")
+    pool = client.create_pool(pool + "-half", "half", strategy="task_arithmetic").pool
+    model = perturb_parameters(create_adapter(load_model("half")), 0.05)
+    expected_id = client.push(pool, model).contribution_id
+    model.merge_adapter()
+    model.unmerge_adapter()
+    assert client.push(pool, model).contribution_id == expected_id
+
+
 @pytest.mark.filterwarnings("ignore:3 frozen tensors")
 def test_pushes_refrozen_parameters_without_the_source_files(client, pool):
     model = unfreeze_norms(create_adapter(build_model()))

@@ -5,7 +5,7 @@ Trigger: slot `math` has A at the pin `before`, and then B. 13,000 plain pushes 
 team then deactivates A to keep it, and pushes it again with `--stage`. The control has 11,000 pushes. The team's
 name has 64 characters; a shorter one needs more pushes.
 Expected: both commands are acknowledged, since all nodes are running and connected.
-With the bug: both exit with status 3 and `outcome_unknown`. Their commit message has both rollbacks' batches, which
+With the bug: both are refused with `too_large`. Their commit message would have both rollbacks' batches, which
 exceed 4 MiB.
 """
 
@@ -45,7 +45,7 @@ def check_writes(cluster, is_control):
     ]
     for status, result in results:
         print(f"exit status {status}: {result.get('error') or result['state']}")
-    return any(status != 0 and result["error"]["code"] != "too_large" for status, result in results)
+    return any(status != 0 for status, _ in results)
 
 
 run_case(check_writes, __doc__)

@@ -543,8 +543,7 @@ fn a_slot_is_empty_if_its_new_contribution_is_retracted_but_not_if_that_is_unava
     assert_eq!(node.publish_version(), Some(vec![4, 5]));
 }
 
-#[test]
-fn a_resubmission_shows_that_a_winner_without_any_record_is_retracted() {
+fn publish_after_resubmission(revision: u32) -> Option<Vec<u8>> {
     let mut node = Node::with_slots();
     let selections = [("a", create_payload(3))];
     let records = create_slot_records(node.records.get_pools(), node.pool_id, &selections);
@@ -553,9 +552,21 @@ fn a_resubmission_shows_that_a_winner_without_any_record_is_retracted() {
     let Some(Operation::Stage(mut stage)) = records[0].decode_operation() else {
         panic!("the first record is not the staging")
     };
-    stage.add.revision = 1;
+    stage.add.revision = revision;
     node.apply_record(&Record::new(6, &Operation::Stage(stage)));
-    assert_eq!(node.publish_version(), Some(vec![2]));
+    node.publish_version()
+}
+
+#[test]
+fn a_resubmission_shows_that_a_winner_without_any_record_is_retracted() {
+    assert_eq!(publish_after_resubmission(1), Some(vec![2]));
+    assert_eq!(publish_after_resubmission(64), Some(vec![2]));
+}
+
+#[test]
+#[should_panic(expected = "the slot shows the predecessor")]
+fn a_winner_is_retracted_after_any_number_of_resubmissions() {
+    assert_eq!(publish_after_resubmission(65), Some(vec![2]), "the slot shows the predecessor");
 }
 
 #[test]

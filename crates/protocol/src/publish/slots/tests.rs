@@ -709,6 +709,27 @@ fn a_first_version_has_the_deactivations_of_a_rollback_that_was_stored_at_the_st
 }
 
 #[test]
+#[should_panic(expected = "has a part of a rollback")]
+fn a_first_version_on_a_full_disk_has_all_or_none_of_a_rollback() {
+    let mut node = Node::new();
+    node.write_slots(&[(1, None)], false);
+    assert_eq!(node.run_events(&[PUSH, set_state(0, Held)]), Some(vec![3]));
+    node.apply_event(Event::Push { slot: 1 });
+    node.apply_event(Event::SetState { slot: 1, age: 0, state: Held });
+    node.apply_event(PUSH);
+    node.apply_event(set_state(0, Held));
+    node.apply_event(PUSH);
+    node.apply_event(set_state(0, Held));
+    node.write_slots(&[(0, Some(5)), (1, None)], true);
+    node.apply_event(Event::Restart);
+    node.write_slots(&[(0, Some(1))], true);
+    node.apply_event(set_state(0, RefusedByDisk));
+    let version = Vec::from_iter(node.publish_version().unwrap());
+    let written_sets = [&[3][..], &[3, 4], &[4, 5], &[4, 6], &[5]];
+    assert!(written_sets.contains(&&version[..]), "{version:?} has a part of a rollback");
+}
+
+#[test]
 fn a_published_rollback_delays_no_later_one_after_its_contribution_is_retracted() {
     let mut node = Node::new();
     node.run_events(&[PUSH, set_state(0, Held), Event::RollBack { keeps_second_slot: true }]);

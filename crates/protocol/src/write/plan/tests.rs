@@ -22,6 +22,7 @@ mod governance;
 mod named_versions;
 mod overlap;
 mod repetitions;
+mod size_limits;
 
 const BLOB: BlobRef = BlobRef { hash: Hash([1; 32]), size: 8 };
 

@@ -240,6 +240,33 @@ fn a_repeated_rollback_confirms_the_earlier_one_after_a_later_batch() {
 }
 
 #[test]
+#[should_panic(expected = "the only holder may have evicted the payload")]
+fn a_rollback_before_any_finalization_requires_no_payload_that_the_other_side_has_replaced() {
+    let mut left = create_node(&[]);
+    let (pool_id, mut shared) = create_pool(&mut left, 0);
+    let (id, push) = commit_write(&mut left, create_push(pool_id, 0, "vision"));
+    shared.extend(push);
+    let mut right = Node { unix_ms: 5, ..create_node(&[&shared]) };
+    let rollback = WriteRequest::Rollback {
+        set_digest: Hash::default(),
+        slots: Default::default(),
+        pool_id,
+        contributions: Default::default(),
+        heads: [get_pool(&left, &pool_id).contributions.get_contribution_head(&id)].into(),
+        request_id: Hash::default(),
+    };
+    let (_, rollback) = commit_write(&mut left, rollback);
+    let moved = SlotPush { payload: BLOB, ..create_slot_push(pool_id, 2, "vision") };
+    let (_, moved) = commit_write(&mut right, WriteRequest::SlotPush(moved));
+    let (_, replacement) = push_payload(&mut right, pool_id, 3, "vision");
+    let is_required = |node: &Node| get_pool(node, &pool_id).contributions.is_required(&BLOB.hash);
+    // The rollback has no lease, so its side may never have had the payload.
+    assert!(!is_required(&right));
+    let healed = merge_records(&[&shared, &rollback, &moved, &replacement]);
+    assert!(!is_required(&healed), "the only holder may have evicted the payload");
+}
+
+#[test]
 fn an_admin_resubmits_a_spared_push_into_the_slot_of_its_team() {
     let (mut left, mut right, pool_id, shared) = create_partition();
     let (id, left_push) = push_payload(&mut left, pool_id, 3, "vision");
