@@ -89,7 +89,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | directory_copy_changes_production | A copy of a data directory joins its fleet | [Fixed](bugs/directory-copy-changes-production.md) for a file copy: `a_copied_directory_joins_its_fleet_only_with_a_seed_of_it_or_the_flag`. [Open](fleet-identity.md#open) for a snapshot: `a_block_level_snapshot_at_a_new_address_is_a_copy`. A plain restore joins by [design](../docs/reference/backups.md#backup-restore) |
 | fleets_with_one_key_still_mix | Fleets with one key share tokens, and a fleet without a write joins another | [Design](../docs/reference/keys.md#the-cluster-key) for tokens. [No fix](fleet-identity.md#limits) for the join: it equals a wiped region. Peers without an identity [no longer link](formats-of-wire-7.md) |
 | stale_nodes_accept_revoked_token | Stale, cut-off nodes accept a revoked token | No fix, as for stale_majority_serves_retracted. An expiry is a time, and so needs a clock |
-| policy_bypass_by_concurrency | Concurrent pushes exceed `--max-live`, and a policy does not cross a partition | Open on a connected fleet: `simultaneous_pushes_exceed_max_live`. [No fix](../docs/reference/governance.md#policies) across a partition while both sides accept writes |
+| policy_bypass_by_concurrency | Concurrent pushes exceed `--max-live`, and a policy does not cross a partition | [Fixed](bugs/simultaneous-pushes-exceed-max-live.md) on a connected fleet: `simultaneous_pushes_of_a_team_do_not_exceed_max_live`. [No fix](../docs/reference/governance.md#policies) across a partition while both sides accept writes |
 | writer_scores_own_promotion | A team meets a requirement with its own score | [Fixed](bugs/team-locks-evaluator-out-of-score.md) once another author has scored the version: `a_requirement_needs_the_score_of_each_team_or_that_of_an_admin`. That a team's own score counts until then is [design](../docs/reference/audit.md#requirements) |
 | co_owner_defeats_team_removal | The removal of both owners leaves a contribution live | [Fixed](bugs/co-owner-defeats-team-removal.md): `the_removal_of_each_owner_deactivates_a_shared_contribution`. That one owner keeps it is [design](../docs/reference/governance.md#removing-a-team) |
 | retracted_bytes_stay_readable | A running download continues for 60 s | [Design](../docs/reference/versions.md#downloads-during-a-retraction): frequent retractions would otherwise end every long download |
@@ -139,7 +139,6 @@ These gaps were examined for a small fix, and none was built.
 |---|---|
 | A first pin beside an unpin | The earlier argument, that a retry looks the same, no longer holds, since a pin has a `request_id`. A first pin would have to be a `RepeatPin` too, which 3e43869e cannot read, and which counts for a team of its own |
 | The count of one region | A confirmation names no node, so nothing says which ones a loss voids. Asking again whenever a remote member is marked down would fire the alert for all data in every partition |
-| `--max-live` | Each of a team's new slots would need the same reservation, which serializes that team's pushes |
 | `parent="base"` under a fresh mark | The control case shows that the sample of `push` detects it. But `base` is also the documented override of that sample, and a run from its own checkpoint of this round has other weights too |
 | A base that was trained further | It has no ancestor, so only the sample applies, and a large update hides the reverted delta. Requiring `--parent` for every marked base would refuse ordinary state dicts |
 | Fused shards | Refusing every tensor that cannot be compared would refuse LoRA on each sharded mixture of experts, and under ZeRO-3 |

@@ -22,7 +22,7 @@ The arbiter only orders writes. Safety in a partition never depended on it, so i
 ## Costs and limits
 
 - Without contention, a write commits after the longer of two times: its preparation, or one round trip to the arbiter, which is up to 200 ms between regions. Without a link, a dial of about three more round trips precedes that one.
-  Under contention it takes one round trip after the preparation, and writes of one key commit at about one in each round trip. Retractions, stagings, and pushes without a slot or a guard reserve nothing.
+  Under contention it takes one round trip after the preparation, and writes of one key commit at about one in each round trip. Retractions and stagings reserve nothing. A push without a slot or a guard reserves only under `--max-live`.
 - `mergemesh-sim training` on 16 nodes gave a p50 of 2.9 and 3.7 s for seeds 0 and 1, with no reservation of slots and in a build that reserved for every slot push. The maximum went from 9.0 and 9.1 s to 8.8 and 10.0 s.
 - While the arbiter is dead or cut off, and not yet marked down, such a write [asks the next member](bugs/promotions-pass-expect-beside-failed-node.md) after 2 s, and goes on alone after 4 s. Two writes can then both succeed, as they can for the moment in which nodes disagree about the members.
 - The retry of a write whose entry node has crashed waits up to 4 s for that node's grant to expire.

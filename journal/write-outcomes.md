@@ -44,7 +44,7 @@ It found four bugs in the first version of the outcome:
 
 ## Writes that change nothing
 
-A push or an activation stores its ordinary write. An activation without `head` and `request_id` may be a retry, so it stores none if the policy would refuse it.
+A push or an activation stores [a repetition](bugs/duplicate-push-undoes-simultaneous-rollback.md), once the fleet is finalized. An activation without `head` and `request_id` may be a retry, so it stores none if the policy would refuse it.
 A repeated push without those, or without a slot, stores none. It never selects a known contribution, so it has the same result before and after a delayed removal.
 
 A rollback asserts every slot.

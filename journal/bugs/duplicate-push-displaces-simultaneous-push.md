@@ -6,6 +6,6 @@
 - **Fix:** A push, an activation and a deactivation reserve their slots while the replicas prepare. An unpin reserves its name, and a deletion or a purge that of its pool, since they had the same race with a repeated pin or restore.
 - **Cost:** A small write can wait for a dial and a round trip to another region. The second of two simultaneous pushes gets `conflict`. [The design](../conditional-writes.md#costs-and-limits) has the figures.
 - **Test:** `testing/sim/src/reservation_tests.rs`, and the script `duplicate_push_displaces_simultaneous_push`.
-- **Open:** An HTTP push without `head` and `request_id` has no condition and reserves nothing, so a repetition can still displace it. Reserving for it too was built, and failed four tests in `chain_tests.rs` and `lag_tests.rs`, whose pushes are of that kind.
+- **Open:** An HTTP push without `head` and `request_id` has no condition and reserves nothing, so another checkpoint's simultaneous push can still displace it. A repetition [no longer can](duplicate-push-undoes-simultaneous-rollback.md). Reserving for it too was built, and failed four tests in `chain_tests.rs` and `lag_tests.rs`, whose pushes are of that kind.
   They depend on their seed: without any reservation, that of the paused rebase passed for 1 of 12 seeds, that of a slow second region for 3 of 6, and that of 80 slots for 1 of 3.
   But the slow region's convergence took 23 to 182 s with reservations and 45 to 92 s without, and that is not diagnosed. The link to a remote arbiter may attract hedges, which would also affect pushes with a `head`.

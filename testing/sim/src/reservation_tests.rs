@@ -146,6 +146,34 @@ fn one_of_several_simultaneous_pushes_with_one_head_succeeds() {
     assert_eq!(world.send_simultaneously(&ENTRY_NODES, push), 1);
 }
 
+#[test]
+fn simultaneous_pushes_of_a_team_do_not_exceed_max_live() {
+    let (mut world, pool_id) = start_fleet(0);
+    let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    let head = pool.policy.get_head_id();
+    let set_policy = |_| WriteRequest::SetPolicy {
+        pool_id,
+        head,
+        request_id: None,
+        team: "admins".to_owned(),
+        policy: mergemesh_types::Policy { max_live: Some(2), ..Default::default() },
+    };
+    assert_eq!(world.send_simultaneously(&[7], set_policy), 1);
+    let push = |node: usize| match node % 2 {
+        0 => create_push(pool_id, node, SlotTarget::Named(format!("run{node}"))),
+        _ => WriteRequest::Push {
+            pool_id,
+            payload: create_blob(node),
+            revision: Some(0),
+            weight: None,
+            label: None,
+            details: Default::default(),
+            requester: create_requester(),
+        },
+    };
+    assert_eq!(world.send_simultaneously(&ENTRY_NODES, push), 2);
+}
+
 /// In either serial order the second request fails.
 #[test]
 fn one_of_a_simultaneous_unpin_and_repeated_pin_succeeds() {
@@ -227,9 +255,8 @@ fn one_of_two_simultaneous_slot_pushes_succeeds_while_their_arbiter_is_cut_off()
     }
 }
 
-/// An open bug: a push without `head` and `request_id` takes no reservation.
+/// A push without `head` and `request_id` takes no reservation.
 #[test]
-#[should_panic(expected = "a repetition has displaced a push")]
 fn no_repetition_displaces_a_simultaneous_push_without_a_guard() {
     let (mut world, pool_id) = start_fleet(0);
     for trial in 0..50 {

@@ -22,7 +22,7 @@ impl OrSet {
             observed_head: self.get_slot_head(&slot),
             previous_id: previous_id.filter(|id| *id != contribution_id),
             major: order.major,
-            minor: order.minor.saturating_add(1),
+            minor: order.compute_next_minor(action),
             slot,
             action,
             contribution_id,
@@ -39,6 +39,26 @@ impl OrSet {
     ) -> SlotWrite {
         let write = self.create_minor_write(slot, SlotAction::Select, contribution_id, weight);
         SlotWrite { major: write.major.saturating_add(1), minor: 0, ..write }
+    }
+
+    /// Returns a write that keeps the slot's selection, and loses to a concurrent push or rollback.
+    pub fn create_repetition(
+        &self,
+        slot: SlotKey,
+        contribution_id: Hash,
+        weight: Weight,
+    ) -> SlotWrite {
+        let order = self.get_head_write(&slot).map_or_else(SlotOrder::default, |head| head.order);
+        let write = self.create_minor_write(slot, SlotAction::Select, contribution_id, weight);
+        SlotWrite { minor: order.compute_repetition_minor(), ..write }
+    }
+
+    /// Returns whether only repetitions have followed one of `heads` in `slot`.
+    pub fn is_repeated_since(&self, slot: &SlotKey, heads: &BTreeSet<Hash>) -> bool {
+        let writes = self.list_recent_writes(slot).iter().map(|applied| &applied.write);
+        let mut repetitions = writes.take_while(|write| write.is_repetition());
+        !heads.contains(&self.get_slot_head(slot))
+            && repetitions.any(|write| heads.contains(&write.observed_head))
     }
 
     /// Returns the writes that make `target` the live set, in the slots of `assignment`, at most one

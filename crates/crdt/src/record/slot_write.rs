@@ -8,6 +8,12 @@ use crate::{Add, MAX_RECORD_SIZE};
 /// Leaves room for a part's timestamp, ids and counts, which take at most 125 bytes.
 const MAX_PART_SIZE: usize = MAX_RECORD_SIZE - 256;
 
+/// A **repetition** selects what its slot has already. Among the writes that follow one head, a deactivation
+/// raises `minor` by 1, a repetition by 2, and a rollback or a team's removal to the next multiple of this.
+const MINOR_STEP: u64 = 1 << 20;
+/// A repetition also sets this bit. A lower `minor` is a count of writes, as before wire version 7.
+const REPETITION_FLAG: u64 = MINOR_STEP / 2;
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SlotName {
     Named(String),
@@ -60,6 +66,7 @@ pub struct SlotWrite {
     pub previous_id: Option<Hash>,
     /// Raised by a push or an activation, so that they beat a write that raises only `minor`.
     pub major: u64,
+    /// See `MINOR_STEP`.
     pub minor: u64,
     pub action: SlotAction,
     pub contribution_id: Hash,
@@ -115,7 +122,46 @@ impl SlotKey {
     }
 }
 
+/// Converts a count of writes to a multiple of [`MINOR_STEP`].
+fn scale_minor(minor: u64) -> u64 {
+    if minor < REPETITION_FLAG { minor * MINOR_STEP } else { minor }
+}
+
+fn round_up_minor(minor: u64) -> u64 {
+    minor.div_ceil(MINOR_STEP).saturating_mul(MINOR_STEP)
+}
+
+impl SlotOrder {
+    /// Returns a small number that every change of `minor` raises, except a repetition's.
+    pub fn compute_minor_rank(&self) -> u64 {
+        let minor = self.minor;
+        if minor < REPETITION_FLAG { minor } else { minor / MINOR_STEP * 2 + minor % 2 }
+    }
+
+    /// Returns the `minor` of a write that follows this order, and is no repetition.
+    pub(crate) fn compute_next_minor(&self, action: SlotAction) -> u64 {
+        let minor = self.minor.saturating_add(1);
+        // Only a removal may be odd, since the rank counts one in each step.
+        let is_first_removal = action != SlotAction::Select && minor % 2 == 1;
+        if self.minor < REPETITION_FLAG || is_first_removal { minor } else { round_up_minor(minor) }
+    }
+
+    /// Returns the `minor` of a repetition that follows this order.
+    pub(crate) fn compute_repetition_minor(&self) -> u64 {
+        scale_minor(self.minor).saturating_add(2) | REPETITION_FLAG
+    }
+}
+
 impl SlotWrite {
+    pub fn is_repetition(&self) -> bool {
+        self.action == SlotAction::Select && self.minor & REPETITION_FLAG != 0
+    }
+
+    /// Orders this write after every repetition that follows its observed head.
+    pub fn order_after_repetitions(self) -> Self {
+        Self { minor: round_up_minor(scale_minor(self.minor)), ..self }
+    }
+
     pub fn compute_order(&self, write_id: &Hash) -> SlotOrder {
         let id =
             Hash::hash_parts(&[b"mergemesh slot write v1\0", &write_id.0, &encode_value(self)]);

@@ -95,9 +95,10 @@ impl Batches {
             return Vec::new();
         }
         let (key, _) = decode_position(record);
-        // Only a rollback selects a contribution without raising `major`.
+        // Only a rollback changes a slot's selection without raising `major`.
         if !self.is_rollback(key)
-            && part.writes.iter().any(|write| write.action == SlotAction::Select && write.minor > 0)
+            && (part.writes.iter())
+                .any(|it| it.action == SlotAction::Select && it.minor > 0 && !it.is_repetition())
         {
             self.untagged_rollback_ids.insert(key.write_id);
         }

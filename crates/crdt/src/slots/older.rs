@@ -26,7 +26,9 @@ impl OlderSelections {
     pub(super) fn insert_selection(&mut self, AppliedWrite { batch, write, .. }: &AppliedWrite) {
         let short_id = get_short_id(&write.contribution_id);
         self.entries.insert(u64::from(get_rank(write.major)) << 32 | u64::from(short_id));
-        if write.minor > 0 || derive_rollback_id(batch.write_id) == batch.write_id {
+        if write.minor > 0 && !write.is_repetition()
+            || derive_rollback_id(batch.write_id) == batch.write_id
+        {
             self.rollback_ids.insert(short_id);
         }
     }

@@ -166,6 +166,7 @@ impl WriteError {
                     SlotError::HeadMismatch { .. }
                         | SlotError::UnobservedDeactivation { .. }
                         | SlotError::UnobservedRollback
+                        | SlotError::UnobservedRepetition { .. }
                         | SlotError::Replaced { .. }
                         | SlotError::AmbiguousReplacement { .. }
                         | SlotError::SlotNotObserved { .. }
@@ -321,6 +322,10 @@ pub enum SlotError {
         "the pool's last rollback is not the one that this request has observed; nothing was changed, so repeat the command if it still applies"
     )]
     UnobservedRollback,
+    #[error(
+        "a duplicate push or activation of contribution {contribution_id} has followed this request's read of its slot; nothing was changed, so repeat the command if it still applies"
+    )]
+    UnobservedRepetition { contribution_id: Hash },
     #[error("the slot of contribution {contribution_id} now has {}; nothing was changed",
         .head_contribution_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
     Replaced { contribution_id: Hash, head_contribution_id: Option<Hash> },

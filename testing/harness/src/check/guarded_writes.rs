@@ -132,6 +132,23 @@ impl Checker<'_> {
         }
     }
 
+    /// Returns true if `write` selects a delta that an earlier request may have selected already.
+    pub(super) fn may_be_repetition(&self, write: &Timed<GuardedWrite>) -> bool {
+        let get_selected = |it: &GuardedAction| match it {
+            GuardedAction::Push(delta, _) | GuardedAction::Activate(delta) => {
+                Some((delta.slot, delta.index))
+            }
+            _ => None,
+        };
+        get_selected(&write.action).is_some_and(|delta| {
+            self.history.guarded_writes.iter().any(|other| {
+                other.request_id != write.request_id
+                    && other.time <= write.get_end()
+                    && get_selected(&other.action) == Some(delta)
+            })
+        })
+    }
+
     /// Returns true if another write may have changed the head, or replaced the named contribution.
     fn may_conflict(&self, write: &Timed<GuardedWrite>) -> bool {
         let is_related = |other: &GuardedAction| match (&write.action, other) {
@@ -148,7 +165,9 @@ impl Checker<'_> {
             other.request_id != write.request_id
                 && other.time <= write.get_end() + self.tolerance
                 && other.response.may_take_effect()
-                && is_related(&other.action)
+                && (is_related(&other.action)
+                    || matches!(write.action, GuardedAction::Rollback(_))
+                        && self.may_be_repetition(other))
         });
         let names_id = matches!(
             write.action,

@@ -348,7 +348,10 @@ impl<'a> Checker<'a> {
             .filter(|write| write.is_push() && self.is_saved(&write.attempts))
             .collect();
         let is_beaten = |write: &RegisterWrite| {
-            write.is_rollback() && saved_pushes.iter().any(|push| push.shares_head(write))
+            write.is_rollback()
+                && (saved_pushes.iter()).any(|push| {
+                    push.shares_head(write) && !self.may_be_repetition(push.get_first())
+                })
         };
         for (value, node) in values {
             let end = self.history.nodes[node].get_observation_end();

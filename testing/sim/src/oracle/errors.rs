@@ -204,6 +204,17 @@ impl World {
             SlotError::AmbiguousSlot { contribution_id: id } => {
                 list_version_slots(id).is_some_and(|prefixes| prefixes.is_empty())
             }
+            SlotError::UnobservedRepetition { contribution_id } => {
+                let heads = match request {
+                    WriteRequest::Rollback { heads, .. } => heads,
+                    WriteRequest::DeactivateTeam(team) => &team.heads,
+                    _ => return false,
+                };
+                let mut writes = slots.into_iter().flat_map(|it| it.iter_writes(contribution_id));
+                writes.any(|it| {
+                    it.content.is_repetition() && heads.contains(&it.content.observed_head)
+                })
+            }
             SlotError::UnobservedRollback => {
                 let slot = SlotKey::for_rollbacks();
                 let last_id = slots.and_then(|slots| slots.get_head(&slot)).map(|write| write.id);

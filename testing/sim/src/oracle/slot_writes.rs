@@ -9,7 +9,11 @@ use mergemesh_crdt::{ADMIN_SEQUENCE, SlotAction, SlotBatchPart, SlotKey, SlotWri
 use mergemesh_protocol::{SlotGuard, WriteAck, WriteRequest};
 use mergemesh_types::{ContributionSet, Hash, VersionSlots, derive_contribution_id};
 
-use super::{Ledger, Oracle, durability::Subject, ledger::Write};
+use super::{
+    Ledger, Oracle,
+    durability::Subject,
+    ledger::{SlotLedger, Write},
+};
 use crate::{Check, world::World};
 
 type Failure = (Check, &'static str);
@@ -43,7 +47,16 @@ pub(super) fn is_batch_origin(request: &WriteRequest, part: &SlotBatchPart) -> b
     }
 }
 
-/// A write follows the head that it observed. A push raises `major`, so it beats a rollback.
+/// Returns whether the slots of `part` already have each contribution and weight that it selects.
+fn are_selections_unchanged(slots: &SlotLedger, part: &SlotBatchPart) -> bool {
+    let mut selections = part.writes.iter().filter(|write| write.action == SlotAction::Select);
+    selections.all(|SlotWrite { slot, contribution_id: id, weight, .. }| {
+        slots.list_selecting_slots(*id).contains(slot)
+            && slots.get_head(slot).is_none_or(|head| head.content.weight == *weight)
+    })
+}
+
+/// A write follows the head that it observed. A push that changes its slot raises `major`, so it beats a rollback.
 fn check_order(write: &SlotWrite, head: Option<&Write>, is_push: bool) -> Result<(), Failure> {
     let (major, minor, _) = head.map(Write::get_order).unwrap_or_default();
     if (write.major, write.minor) <= (major, minor) {
@@ -130,7 +143,14 @@ impl Oracle {
             } else if !is_permitted {
                 return Err((Check::TeamRights, "the slot belongs to another team"));
             }
-            check_order(write, slots.get_head(slot), is_push && *action == SlotAction::Select)?;
+            if write.is_repetition() && !(is_push && are_selections_unchanged(slots, part)) {
+                return Err((
+                    Check::SlotOrder,
+                    "it is ordered as a repetition, and changes a slot",
+                ));
+            }
+            let is_selection = is_push && *action == SlotAction::Select && !write.is_repetition();
+            check_order(write, slots.get_head(slot), is_selection)?;
         }
         Ok(())
     }

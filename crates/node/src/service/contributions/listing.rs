@@ -25,7 +25,8 @@ fn list_slot_orders(
 ) -> BTreeMap<Hash, u64> {
     const MINOR_COUNT: u64 = 1 << 20;
     let encode_order = |order: SlotOrder| {
-        order.major.saturating_mul(MINOR_COUNT).saturating_add(order.minor.min(MINOR_COUNT - 1))
+        let minor_rank = order.compute_minor_rank().min(MINOR_COUNT - 1);
+        order.major.saturating_mul(MINOR_COUNT).saturating_add(minor_rank)
     };
     let slots = set.list_slots(contribution_id).into_iter();
     slots

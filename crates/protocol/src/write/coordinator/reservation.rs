@@ -55,9 +55,11 @@ fn compute_team_key(team_id: u64) -> Hash {
 }
 
 /// Returns the keys of the guard's slots in `team` or, for an admin without one, in their first team.
+/// Under a limit of live slots, that team's count has a key too.
 fn compute_slot_keys(guard: &Guard, team: &str) -> Option<(Hash, BTreeSet<Hash>)> {
     let slots = guard.topics.iter().filter_map(|topic| match topic {
         Topic::Slot(slot) if !slot.is_rollback_slot() => Some((&slot.team, topic)),
+        Topic::LiveSlots(team) => Some((team, topic)),
         _ => None,
     });
     let (team, _) = slots.clone().min_by_key(|(other, _)| *other != team)?;
@@ -72,7 +74,14 @@ fn compute_keys(
     guard: &Guard,
     pools: &Pools,
 ) -> Option<(Hash, BTreeSet<Hash>)> {
+    let has_live_limit = guard.topics.iter().any(|topic| matches!(topic, Topic::LiveSlots(_)));
     let topic = match request {
+        WriteRequest::Push { requester, .. }
+        | WriteRequest::SlotPush(SlotPush { requester, .. })
+            if has_live_limit =>
+        {
+            return compute_slot_keys(guard, &requester.team);
+        }
         WriteRequest::CreatePool { name, .. } => Topic::PoolName(name.clone()),
         WriteRequest::Fork(fork) => Topic::PoolName(fork.definition.name.clone()),
         WriteRequest::RestorePool { pool_id, .. }

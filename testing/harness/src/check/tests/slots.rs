@@ -571,3 +571,17 @@ fn a_rollback_gives_a_conflict_only_beside_a_concurrent_rollback() {
         });
     }
 }
+
+#[test]
+fn a_rollback_gives_a_conflict_beside_a_repetition_and_not_beside_a_first_push() {
+    for (delta, seconds, expected) in
+        [(4, 40.05, &[][..]), (4, 55.0, &[DocumentedResponse]), (5, 40.05, &[DocumentedResponse])]
+    {
+        assert_slot_failures(expected, |builder| {
+            builder.add_guarded(40.0, builder.build_push(delta));
+            builder.publish_everywhere(40.5, &[1, delta, 7]);
+            let rollback = Rollback(builder.build_version(&[1, 3, 6]));
+            builder.add_guarded(seconds, rollback).response = build_error(409, "conflict");
+        });
+    }
+}

@@ -53,8 +53,7 @@ impl SlotPlanner<'_> {
         // A plain push is no slot write that a `Keep` could name, so a new write ends its conflict.
         let is_unchanged =
             own.is_live() && !is_weight_changed && !self.set.has_concurrent_plain_push(&id, &live);
-        // A write could displace a simultaneous push without a guard, which takes no reservation.
-        if is_unchanged && guard == SlotGuard::default() {
+        if is_unchanged && !self.allows_repetitions() {
             let is_duplicate = !self.resolve_weight_conflicts(id);
             return Ok(Plan { is_duplicate, ..self.confirm_contribution(id, None) });
         }

@@ -2,8 +2,9 @@
 //!
 //! A request's **write id** is the same in all its attempts. If the pool has a batch with that id,
 //! the request is a duplicate, and only confirms 3 copies again. Otherwise it must name the current
-//! head, or none. A request with a guard writes even if the value stays, so that no delayed request
-//! undoes it. One without a guard cannot be told from a retry, and then only confirms the slot's head.
+//! head, or none. If the value stays, it writes a **repetition**: no delayed request undoes that, and it
+//! loses to the concurrent changes that take no reservation of its slot. A repeated push without a guard only confirms the slot's head,
+//! since it never takes its slot back.
 
 mod activation;
 mod confirmation;
@@ -14,7 +15,7 @@ mod team;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use mergemesh_crdt::{
     AppliedWrite, BatchKey, Keep, LiveContribution, Membership, Operation, OrSet, Record,
@@ -64,6 +65,27 @@ impl SlotGuard {
 }
 
 impl SlotPlanner<'_> {
+    /// A node of wire version 6 takes a repetition for a rollback, and its changes could lose to one.
+    fn allows_repetitions(&self) -> bool {
+        self.has_rollback_slot
+    }
+
+    /// A rollback and a team's removal reserve no slots, so they must beat the repetitions that they have not observed.
+    fn order_bulk_write(&self, write: SlotWrite) -> SlotWrite {
+        if self.allows_repetitions() { write.order_after_repetitions() } else { write }
+    }
+
+    /// Fails if only repetitions have followed one of `heads` in `slot`. A write to it could be delayed and
+    /// undo a later request, and without that write a request that has reported no change would win.
+    fn check_repetitions(&self, slot: &SlotKey, heads: &BTreeSet<Hash>) -> Result<(), SlotError> {
+        match self.set.get_head_contribution(slot) {
+            Some((contribution_id, _)) if self.set.is_repeated_since(slot, heads) => {
+                Err(SlotError::UnobservedRepetition { contribution_id })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if a rollback has followed the read of the guard's head.
     fn check_rollback(&self, guard: &SlotGuard) -> Result<(), SlotError> {
         let is_observed = guard.head.is_none_or(|head| self.set.is_rollback_in_head(head));
@@ -259,8 +281,13 @@ impl SlotPlanner<'_> {
         let absorbed = set.list_memberships(&contribution_id).into_iter().filter(is_absorbed);
         let abandoned = self.find_abandoned_slot(&contribution_id, &slots[0].team);
         let vacated = absorbed.map(|it| it.slot).chain(abandoned.filter(|it| !slots.contains(it)));
+        let get_value = |slot| set.get_selection(slot).map(|it| (it.contribution_id, it.weight));
+        let is_repetition = self.allows_repetitions()
+            && slots.iter().all(|slot| get_value(slot) == Some((contribution_id, weight)));
+        let create_write =
+            if is_repetition { OrSet::create_repetition } else { OrSet::create_major_write };
         let writes: Vec<_> = (slots.iter())
-            .map(|slot| set.create_major_write(slot.clone(), contribution_id, weight))
+            .map(|slot| create_write(set, slot.clone(), contribution_id, weight))
             .chain(vacated.map(|slot| {
                 set.create_minor_write(slot, SlotAction::Vacate, contribution_id, weight)
             }))

@@ -127,7 +127,9 @@ impl SlotPlanner<'_> {
         }
         self.check_shared_weight(id, weight, requester)?;
         self.check_other_slots(id, weight, &slots)?;
-        if has_equal_push || is_redundant && *guard == SlotGuard::default() {
+        if has_equal_push
+            || is_redundant && (*guard == SlotGuard::default() || !self.allows_repetitions())
+        {
             return Ok(self.confirm_push(add, push.details, slots.swap_remove(0), None));
         }
         self.plan.is_duplicate = is_redundant;

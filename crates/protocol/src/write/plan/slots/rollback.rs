@@ -35,13 +35,16 @@ impl SlotPlanner<'_> {
             assignment => self.set.plan_rollback(target, &assignment?),
         };
         let difference_count = writes.len();
-        writes.retain(|write| batch.is_none() && heads.contains(&write.observed_head));
         if batch.is_none()
             && self.has_rollback_slot
             && !heads.contains(&self.set.get_rollback_head())
         {
             return Err(SlotError::UnobservedRollback.into());
         }
+        writes.retain(|_| batch.is_none());
+        writes.iter().try_for_each(|write| self.check_repetitions(&write.slot, heads))?;
+        writes.retain(|write| heads.contains(&write.observed_head));
+        writes = writes.into_iter().map(|write| self.order_bulk_write(write)).collect();
         let deselected_count = self.keep_unobserved_deactivations(&mut writes, heads)?;
         self.plan.subject_id = self.pool_id;
         self.plan.slots.concurrent_count = difference_count - writes.len() + deselected_count;

@@ -39,7 +39,7 @@ impl SlotPlanner<'_> {
         request: &TeamRequest,
         ids: &[Hash],
         is_retracting: bool,
-    ) {
+    ) -> Result<(), SlotError> {
         let (set, is_owned) = (self.set, |id: &Hash| ids.binary_search(id).is_ok());
         let shared_write_id = compute_write_id(&("leave shared", write_id));
         let batches = [write_id, shared_write_id].map(|id| set.find_batch(id));
@@ -50,15 +50,24 @@ impl SlotPlanner<'_> {
         if let Some(batch) = batches[0] {
             self.plan.records.extend(set.iter_batch_records(batch).cloned());
             self.plan.slots.write_id = Some(write_id);
-            return;
+            return Ok(());
         }
         let mut writes = Vec::new();
         for id in request.contribution_ids.iter().filter(|id| self.check_saved(**id).is_ok()) {
             let live = set.list_memberships(id).into_iter().filter(Membership::is_live);
             let live = live.filter(|own| own.slot.team == request.team);
             writes.extend(live.map(|own| {
-                set.create_minor_write(own.slot, SlotAction::Deselect, *id, own.weight)
+                self.order_bulk_write(set.create_minor_write(
+                    own.slot,
+                    SlotAction::Deselect,
+                    *id,
+                    own.weight,
+                ))
             }));
+        }
+        // Nothing refuses a retraction, and an earlier attempt may have written the shared batch.
+        if !is_retracting && batches[1].is_none() {
+            writes.iter().try_for_each(|it| self.check_repetitions(&it.slot, &request.heads))?;
         }
         writes.retain(|write| {
             request.heads.contains(&write.observed_head)
@@ -95,6 +104,7 @@ impl SlotPlanner<'_> {
             self.plan.slots.changed_count += shared_writes.len();
             self.plan.records.extend(self.create_batch(shared_write_id, shared_writes, ()));
         }
+        Ok(())
     }
 
     /// Adds as many of the adds as fit. They are last, so that none becomes live on a sole survivor.
@@ -119,7 +129,7 @@ impl SlotPlanner<'_> {
         // The team can activate a shared contribution again, which only the heads show.
         let TeamRequest { team, contribution_ids, heads, .. } = request;
         let write_id = compute_write_id(&("retract team", team, contribution_ids, heads));
-        self.add_deselections(write_id, request, &ids, true);
+        self.add_deselections(write_id, request, &ids, true)?;
         let mut is_duplicate = self.plan.slots.changed_count == 0;
         for tag in ids.iter().filter_map(|id| set.get_tag(id)) {
             is_duplicate &= self.add_retraction(tag, &request.requester);
@@ -137,7 +147,7 @@ impl SlotPlanner<'_> {
         // Only an admin's request restricts, so it is no retry of the team's request with an equal plan.
         let kind = if requester.is_admin { "restrict team" } else { "deactivate team" };
         let write_id = compute_write_id(&(kind, team, contribution_ids, heads));
-        self.add_deselections(write_id, request, &ids, false);
+        self.add_deselections(write_id, request, &ids, false)?;
         let is_duplicate = self.plan.slots.changed_count == 0;
         if !is_duplicate && !self.set.is_rollback_in_plan(|head| heads.contains(head)) {
             return Err(SlotError::UnobservedRollback.into());

@@ -1,4 +1,5 @@
 mod outcomes;
+mod repetitions;
 mod waits;
 
 use std::collections::BTreeSet;
@@ -1233,7 +1234,6 @@ fn a_repeated_slot_push_without_a_guard_has_the_same_result_with_a_delayed_remov
 }
 
 #[test]
-#[should_panic(expected = "the delayed removal has undone a later write")]
 fn a_delayed_removal_undoes_no_unchanged_activation_without_a_guard() {
     let activate = |node: &mut Node| _ = node.activate(1, "a", None).unwrap();
     assert_removal_order_is_irrelevant(create_run_push(1).target, activate);
