@@ -165,7 +165,7 @@ fn simultaneous_pushes_of_a_team_do_not_exceed_max_live() {
             pool_id,
             payload: create_blob(node),
             revision: Some(0),
-            weight: None,
+            weight: Some(mergemesh_types::Weight::ONE),
             label: None,
             details: Default::default(),
             requester: create_requester(),
@@ -271,5 +271,21 @@ fn no_repetition_displaces_a_simultaneous_push_without_a_guard() {
             pool.contributions.get_status(&derive_contribution_id(&create_blob(next).hash, 0));
         let is_lost = status == Some(mergemesh_crdt::Status::Inactive { is_conflict: true });
         assert!(!is_lost, "a repetition has displaced a push in trial {trial}");
+    }
+}
+
+/// An open bug: in a serial order, each of these pushes but the last would be `replaced`.
+#[test]
+#[should_panic(expected = "a push has lost its slot")]
+fn simultaneous_pushes_without_a_guard_replace_each_other() {
+    let (mut world, pool_id) = start_fleet(0);
+    let push = |node| create_push(pool_id, node, SlotTarget::Named("run".to_owned()));
+    assert_eq!(world.send_simultaneously(&ENTRY_NODES, push), 5);
+    let pool = world.get_process(0).unwrap().core.get_pools().get_pool(&pool_id).unwrap();
+    for node in ENTRY_NODES {
+        let status =
+            pool.contributions.get_status(&derive_contribution_id(&create_blob(node).hash, 0));
+        let is_lost = status == Some(mergemesh_crdt::Status::Inactive { is_conflict: true });
+        assert!(!is_lost, "a push has lost its slot: that of node {node}");
     }
 }
