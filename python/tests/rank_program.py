@@ -23,11 +23,14 @@ def run_case(
     is_adapter=False,
     run_count=1,
     checkpoint=None,
+    changes_last_row=False,
 ):
     """Return the id of the last push, which only rank 0 has, or the message of a refusal."""
     options = {"distributed_config": DistributedConfig(fsdp_size=2)} if is_sharded else {}
     source = sources[torch.distributed.get_rank()]
     model = transformers.AutoModelForCausalLM.from_pretrained(source, **options)
+    if changes_last_row and torch.distributed.get_rank() == 1:
+        model.get_input_embeddings().weight.to_local().data[-1] += 0.25
     if is_adapter:
         model = peft.get_peft_model(model, peft.LoraConfig(r=2, target_modules=["q_proj"]))
     step_count = 2 if checkpoint else 1

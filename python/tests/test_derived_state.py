@@ -338,6 +338,31 @@ class UnflaggedBuffer(CachingLayer):
         return self.matrix if self.matrix.any() else self.matrix.copy_(self.weight * 2)
 
 
+class UnflaggedAlias(CachingLayer):
+    def __init__(self):
+        super().__init__()
+        self.matrix = torch.full([4, 4], torch.nan)
+
+    def get_matrix(self):
+        matrix = self.matrix
+        if matrix.isnan().any():
+            matrix[:] = self.weight * 2
+        return matrix
+
+
+class BufferedLayer(CachingLayer):
+    """A server sets `scale`, and `history` outlives a request."""
+
+    def __init__(self):
+        super().__init__()
+        self.scale, self.history = torch.ones(()), torch.zeros(4)
+
+    def get_matrix(self):
+        if self.history is not None and self.history.shape[0] == 4:
+            self.history[0] = 1
+        return self.weight * self.scale if self.scale > 0 else self.weight
+
+
 class GrowingTable(CachingLayer):
     def __init__(self):
         super().__init__()
@@ -393,17 +418,30 @@ class KeyedByCounter(CachingLayer):
         (GrowingTable, True),
         (CountingLayer, True),
         (RecordingLayer, True),
+        (UnflaggedBuffer, False),
+        (UnflaggedAlias, False),
         pytest.param(
             UnflaggedBuffer,
-            False,
+            True,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the cache looks like a scratch buffer"
+                strict=True, raises=AssertionError, reason="its initial value is unknown"
             ),
         ),
     ],
 )
 def test_a_module_with_a_cache_equals_a_fresh_load(create_module_pool, module_type, is_warm):
     check_updates(create_module_pool(module_type), lambda model: model(INPUTS), is_warm=is_warm)
+
+
+def test_an_update_keeps_the_tensors_that_are_no_caches(create_module_pool):
+    pool = create_module_pool(BufferedLayer)
+    model = pool.load_model()
+    with pool.follow_model(model) as follower:
+        with follower.hold_version():
+            model.scale.fill_(2)
+            model(INPUTS)
+        pool.push_delta(follower)
+    assert (model.scale, model.history[0]) == (2, 1)
 
 
 @pytest.mark.parametrize(

@@ -85,6 +85,8 @@ def runs(cluster, tmp_path_factory):
         "base": {"sources": [dense] * 2},
         "base_ddp": {"sources": [dense] * 2, "is_sharded": False},
         "base_lora": {"sources": [dense] * 2, "is_sharded": False, "is_adapter": True},
+        "sharded_lora": {"sources": [dense] * 2, "is_adapter": True},
+        "last_row": {"sources": [dense] * 2, "is_adapter": True, "changes_last_row": True},
         "base_experts": {"pool": sparse, "sources": [sparse] * 2},
         "unmarked": {"sources": ["unmarked"] * 2, "parent": "later", "run_count": 2},
         "replicas": {"sources": ["rows", "later"], "parent": "rows", "is_sharded": False},
@@ -124,6 +126,10 @@ def test_every_rank_raises_the_refusal_of_a_start(name, expected_message, runs):
     assert runs.outcomes[1][name] == runs.outcomes[0][name]
 
 
+def test_refuses_an_adapter_whose_frozen_embedding_differs_only_on_another_rank(runs):
+    assert "embed_tokens.weight' differs" in runs.outcomes[0]["last_row"].get("error", "")
+
+
 @pytest.mark.parametrize("name", ["rows", "experts"])
 def test_a_partial_comparison_with_the_base_does_not_override_the_mark(name, runs):
     expected_message = f"was trained from version {runs.digests[name]}"
@@ -136,6 +142,7 @@ def test_a_partial_comparison_with_the_base_does_not_override_the_mark(name, run
         ("base", None),
         ("base_ddp", None),
         ("base_lora", None),
+        ("sharded_lora", None),
         ("base_experts", None),
         ("unmarked", "later"),
         ("replicas", "rows"),

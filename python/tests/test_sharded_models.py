@@ -43,10 +43,30 @@ def test_accepts_unchanged_shards(rank, dtype, client, pool):
         assert create_detector(model, client, pool).list_changed_tensors([]) == {}
 
 
-def test_accepts_unchanged_shards_that_the_loader_has_converted(client, pool, tmp_path):
-    model = create_adapter(save_base(tmp_path / "nomic", "nomic_bert"))
-    with shard_model(model):
+@pytest.mark.parametrize("rank", [0, 2])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("model_type", ["nomic_bert", "mixtral", "gpt_oss"])
+def test_accepts_unchanged_shards_that_the_loader_has_converted(model_type, dtype, rank, tmp_path):
+    model = create_adapter(save_base(tmp_path, model_type).to(dtype))
+    with shard_model(model, rank):
         assert ChangeDetector(model, None).list_changed_tensors([]) == {}
+
+
+@pytest.mark.parametrize(
+    ("model_type", "name"),
+    [
+        ("mixtral", "norm.weight"),
+        ("mixtral", "layers.0.mlp.experts.gate_up_proj"),
+        ("mixtral", "layers.0.mlp.experts.down_proj"),
+        ("nomic_bert", "layers.0.self_attn.k_proj.weight"),
+    ],
+)
+def test_refuses_a_frozen_shard_of_a_converted_tensor_that_was_trained(model_type, name, tmp_path):
+    model = save_base(tmp_path, model_type)
+    model.get_parameter(name).data += 0.25
+    expected_error = pytest.raises(mergemesh.InvalidInputError, match="is sharded")
+    with shard_model(create_adapter(model)) as model, expected_error:
+        ChangeDetector(model, None).list_changed_tensors([])
 
 
 def test_accepts_a_model_that_is_sharded_after_the_start(client, pool):

@@ -11,18 +11,15 @@ from safetensors.torch import load_file
 import mergemesh
 import test_training
 from mergemesh._changed_tensors import ChangeDetector
-from mergemesh.trainer import PushCallback
 from small_models import build_model, perturb_parameters
 from test_input_forms import (
-    edit_json,
     run_merge,
-    save_adapter,
     save_base,
     save_state_dict,
 )
 from test_loaded_configs import save_models
 from test_sharded_models import shard_model
-from test_training import create_adapter, create_trainer, load_model
+from test_training import create_adapter, load_model
 
 client, pool = test_training.client, test_training.pool
 
@@ -46,22 +43,6 @@ def push_head_delta(client, pool):
     client.push(pool, {"lm_head.weight": torch.randn(VOCABULARY_SIZE, 16) * 1e-3}, wait="fleet")
 
 
-@pytest.mark.parametrize("parent", [None, expect_failure("base", "it skips the sample")])
-def test_the_callback_refuses_an_earlier_base_under_the_mark_of_the_next_round(
-    parent, client, pool
-):
-    earlier_base = save_large_base("large")
-    pool = client.create_pool(f"{pool}-1", "large", strategy="task_arithmetic").pool
-    push_head_delta(client, pool)
-    next_pool = client.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet").pool
-    client.pull(next_pool, "next")
-    model = load_model("next")
-    model.load_state_dict(earlier_base.state_dict())
-    callback = PushCallback(next_pool, "run", client=client, parent=parent)
-    with pytest.raises(mergemesh.InvalidInputError, match="would cancel"):
-        create_trainer(model, callback, max_steps=2, learning_rate=1e-5).train()
-
-
 @pytest.mark.parametrize("deviation", [2e-4, expect_failure(1e-2, "the update hides the revert")])
 def test_refuses_weights_of_the_pool_from_which_a_base_was_trained(deviation, client, pool):
     earlier_base = save_large_base("large")
@@ -76,30 +57,13 @@ def test_refuses_weights_of_the_pool_from_which_a_base_was_trained(deviation, cl
         client.push(next_pool, weights, checkpoint=True)
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["norm.weight", expect_failure("layers.0.mlp.experts.gate_up_proj", "it is not compared")],
-)
-def test_refuses_a_frozen_shard_of_a_fused_tensor_that_was_trained(name, tmp_path):
+@pytest.mark.parametrize("expert_index", [0, expect_failure(2, "only another rank has it")])
+def test_refuses_a_frozen_shard_that_was_trained(expert_index, tmp_path):
     model = save_base(tmp_path, "mixtral")
-    model.get_parameter(name).data += 0.25
+    model.get_parameter("layers.0.mlp.experts.gate_up_proj").data[expert_index] += 0.25
     expected_error = pytest.raises(mergemesh.InvalidInputError, match="is sharded")
     with shard_model(create_adapter(model)) as model, expected_error:
         ChangeDetector(model, None).list_changed_tensors([])
-
-
-@pytest.mark.parametrize(
-    "row_count", [VOCABULARY_SIZE, expect_failure(1, "it is not sampled", AssertionError)]
-)
-def test_refuses_an_adapter_of_a_model_with_other_rows(row_count, tmp_path):
-    save_large_base(tmp_path / "base")
-    model = load_model(tmp_path / "base")
-    model.get_input_embeddings().weight.data[-row_count:] += 0.01
-    model.save_pretrained(tmp_path / "other")
-    save_adapter(tmp_path, model, target_modules=["q_proj"])
-    other_path = str(tmp_path / "other")
-    edit_json(tmp_path / "input/adapter_config.json", base_model_name_or_path=other_path)
-    assert "trained on another base" in run_merge(tmp_path, expected_status=1)["error"]["message"]
 
 
 @pytest.mark.parametrize(

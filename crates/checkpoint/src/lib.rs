@@ -27,7 +27,9 @@ mod source;
 mod tensors;
 mod weight_files;
 
-pub use adapter::{MatchMode, check_named_base, find_named_base_path};
+pub use adapter::{
+    MatchMode, check_named_base, check_named_values, compute_named_base_hash, find_named_base_path,
+};
 pub use config::{CONFIG_NAME, FileDifference, ModelFiles, check_weights_key, select_weights_name};
 pub use content::check_delta_content;
 pub use conversion::{Conversion, ConversionReport};

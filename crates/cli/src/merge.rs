@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use mergemesh_checkpoint::{
     CONFIG_NAME, Conversion, MatchMode, Source, check_delta_content, check_delta_values,
-    check_named_base, sample_all_tensors,
+    check_named_base, check_named_values, sample_all_tensors,
 };
 use mergemesh_client::replace_file;
 use mergemesh_merge::{
@@ -238,6 +238,7 @@ fn prepare_inputs<'a>(
         let conversion = Conversion::new(reader, &base_files, source)?;
         if !arguments.force {
             check_named_base(source, &sample, MatchMode::AllTensors)?;
+            check_named_values(source, reader)?;
         }
         let (delta, report) = arguments.create_delta(&conversion)?;
         PayloadFile::write_delta(&delta, report)

@@ -6,10 +6,11 @@ A difference from any other model must not be pushed, since it is other teams' c
 
 import warnings
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -89,6 +90,36 @@ def _convert_readable_tensors(model: Any, tensors: Mapping[str, Any]) -> dict[st
     return dict(tensors)
 
 
+def _is_row_shard(value: Any) -> bool:
+    """Tensor parallelism may interleave the parts of a fused tensor along another dimension."""
+    region = None if isinstance(value, RemoteShard) else find_local_region(value)
+    return region is not None and region[1:] == tuple(slice(0, it) for it in value.shape[1:])
+
+
+def _convert_padded_shards(model: Any, tensors: Mapping[str, Any], device: str) -> dict[str, Any]:
+    """Return the stored form of this rank's `tensors`, with NaN for the elements of other ranks."""
+    import torch
+
+    padded_tensors = {}
+    for name, value in tensors.items():
+        padded_tensors[name] = torch.full(value.shape, torch.nan, dtype=value.dtype, device=device)
+        if device != "meta":
+            padded_tensors[name][find_local_region(value)] = get_local_value(value).to(device)
+    return convert_to_stored_form(model, padded_tensors)
+
+
+def _list_embedding_names(model: Any) -> set[str]:
+    """Return the frozen tensors with one row for each token, unless the adapter replaces rows."""
+    if any(".trainable_tokens_" in name for name, _ in model.named_parameters()):
+        return set()
+    weight_ids: set[int] = set()
+    for method_name in "get_input_embeddings", "get_output_embeddings":
+        with suppress(AttributeError, NotImplementedError):
+            weight_ids.update(map(id, getattr(model, method_name)().parameters()))
+    tensors = iterate_base_tensors(model)
+    return {name for name, it in tensors if id(it) in weight_ids and not it.requires_grad}
+
+
 def _create_shard_error(name: str, cause: str) -> InvalidInputError:
     message = f"{name!r} {cause}, but is sharded or offloaded; list its module in modules_to_save"
     return InvalidInputError("invalid_payload", message)
@@ -122,11 +153,20 @@ def compare_with_files(
         parts = {name: tensors[name] for name in names}
         if not stored.has_names(parts):
             parts = _convert_readable_tensors(base_model, parts)
+        has_tensor = stored.has_tensor
         if not stored.has_names(parts):
-            return False
+            parts = {name: tensors[name] for name in names}
+            if not (
+                all(map(_is_row_shard, parts.values()))
+                and any(map(is_sharded, parts.values()))
+                and stored.has_names(_convert_padded_shards(base_model, parts, "meta"))
+            ):
+                return False
+            parts = _convert_padded_shards(base_model, parts, "cpu")
+            has_tensor = stored.has_padded_tensor
         compared_names.update(names)
         allows_rounding = all(is_merge_target(name, tensors[name]) for name in names)
-        if not all(stored.has_tensor(*part, allows_rounding) for part in parts.items()):
+        if not all(has_tensor(*part, allows_rounding) for part in parts.items()):
             changed_names.update(names)
         return True
 
@@ -156,6 +196,8 @@ class ChangeDetector:
         """By name and by whether the tensor is sharded, which FSDP changes at a forward pass."""
         self._sketches: dict[tuple[str, bool], RowSketch] = {}
         self._comparisons: list[_Comparison] = []
+        self._remote_changed_names: set[str] = set()
+        """The frozen embeddings whose shards on other ranks differ from every available model."""
         self._start: _Comparison | None = None
         """The comparison that the last call of `list_changed_tensors` has used."""
         frozen_names = _list_frozen_parameters(self._list_readable_tensors())
@@ -217,6 +259,27 @@ class ChangeDetector:
             comparison = self._find_start(tensors)
             if comparison is not None and comparison not in self._comparisons:
                 self._comparisons.insert(0, comparison)
+
+    def compare_remote_embeddings(self, ranks: Sequence[Mapping[str, RemoteShard]]) -> None:
+        """A job may set a few tokens' rows, which rank 0 lacks. `ranks` has the others' tensors."""
+        names = _list_embedding_names(self._model)
+        groups = [
+            {name: it for name, it in tensors.items() if name in names and it.is_sharded}
+            for tensors in ranks
+        ]
+        if not any(groups):
+            return
+        local_paths = (path for path, _ in self._list_local_models())
+        changed_names: set[str] = set()
+        # An outage must not stop the training, and leaves the start unknown.
+        with suppress(MergemeshError):
+            for path in chain(local_paths, (it.path for it in self._iterate_comparisons())):
+                results = [compare_with_files(self._model, it, path, False) for it in groups]
+                differing_names = {name for it in results for name in it.changed_names}
+                if not differing_names and any(it.compared_names for it in results):
+                    return
+                changed_names = changed_names or differing_names
+            self._remote_changed_names = changed_names
 
     def _has_changed(self, name: str, value: Any) -> bool:
         """Return whether `value` has changed beyond a rounding since `record_checksums`."""
@@ -357,7 +420,8 @@ class ChangeDetector:
         # A tied tensor has several names, of which the files have one.
         changed_ids = {id(tensors[name]) for name in changed_names & tensors.keys()}
         tensors = {name: value for name, value in tensors.items() if id(value) in changed_ids}
-        if names := [name for name, value in tensors.items() if is_sharded(value)]:
+        names = [name for name, value in tensors.items() if is_sharded(value)]
+        if names := names + sorted(self._remote_changed_names.difference(saved_names)):
             raise _create_shard_error(names[0], "differs from the model that was loaded")
         if names := [name for name, value in tensors.items() if not value.requires_grad]:
             message = (

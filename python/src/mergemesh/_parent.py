@@ -35,6 +35,8 @@ PARENT_FILE_NAME = "mergemesh_parent.txt"
 """The file in a checkpoint that has the set digest of its parent."""
 CHECKED_START_FILE_NAME = "mergemesh_checked_start"
 """Tells `push` that the start of the LoRA factors beside it was checked before their training."""
+REPLACED_START_FILE_NAME = "mergemesh_replaced_start"
+"""Tells `push` to compare the input with the earlier rounds, although its parent is the base."""
 DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
@@ -217,6 +219,14 @@ def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget)
         )
         raise _create_refusal(cause, start, target)
     return match
+
+
+def has_loaded_weights(weights: ModelWeights) -> bool:
+    """Return false if `weights` differ from the files that have given the model its mark."""
+    if not weights.has_readable_tensors():
+        return True
+    paths = list_source_directories(get_base_model(weights.loaded_model))
+    return any(all(weights.compare_ranks(path)) for path in paths)
 
 
 def check_adapter_parent(start: StartModel, target: PushTarget) -> None:

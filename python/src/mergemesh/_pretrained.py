@@ -211,11 +211,25 @@ class StoredTensors:
     def has_names(self, tensors: Mapping[str, Any]) -> bool:
         return all(self._find_slices(name, value) for name, value in tensors.items())
 
-    def has_tensor(self, name: str, value: Any, allows_rounding: bool = False) -> bool:
-        """Return whether this rank's part of `value` is stored. Its `name` may be absent."""
+    def _list_candidates(self, name: str, value: Any) -> list[Any]:
         slices = self._find_slices(name, value)
         if not slices or not self._is_stored_name(name):
             slices += self._slices_by_shape[tuple(value.shape)]
+        return slices
+
+    def has_padded_tensor(self, name: str, value: Any, allows_rounding: bool = False) -> bool:
+        """Like `has_tensor`, for a `value` that has NaN for the elements of other ranks."""
+        mask = value.isnan()
+        return bool(mask.all()) or any(
+            _is_loaded_from(
+                value.masked_fill(mask, 0), stored[...].masked_fill(mask, 0), allows_rounding
+            )
+            for stored in self._list_candidates(name, value)
+        )
+
+    def has_tensor(self, name: str, value: Any, allows_rounding: bool = False) -> bool:
+        """Return whether this rank's part of `value` is stored. Its `name` may be absent."""
+        slices = self._list_candidates(name, value)
         if isinstance(value, RemoteShard):
             return any(_is_loaded_from(value, stored[value.region or ...]) for stored in slices)
         region, value = find_local_region(value), get_local_value(value)

@@ -31,6 +31,8 @@ class RunStart:
     """The base of the pool in which the run has started, or `None` until a node has answered."""
     has_earlier_training: bool = False
     """Whether the run has continued LoRA factors or weights whose start nobody has declared."""
+    has_replaced_weights: bool = False
+    """Whether a run with `parent="base"` had the weights of neither that nor its loaded files."""
 
     def set_base(self, bases: PoolBases) -> None:
         if self.base_hash is None:

@@ -17,6 +17,7 @@ from mergemesh._parent import (
     get_loaded_version,
     get_version_mark,
     has_base_weights,
+    has_loaded_weights,
     locate_parent,
     locate_recorded_parent,
 )
@@ -90,6 +91,7 @@ class StartFinder:
         """Whether the model is known to have no training from another start."""
         self._has_other_weights = False
         """Whether the weights do not match `parent`, and so may be of an earlier round."""
+        self._has_replaced_weights = False
         self.allows_late_push = True
         """Whether the run may push to a later round."""
         self.bases: PoolBases | None = None
@@ -116,6 +118,11 @@ class StartFinder:
                 match = confirm_parent(parent, self._weights, target)
                 may_be_later_round = self.bases is None or self.bases.has_earlier_base()
                 self._has_other_weights = match == WeightMatch.NONE and may_be_later_round
+                self._has_replaced_weights = (
+                    match == WeightMatch.NONE
+                    and target.get_parent_name() == BASE_NAME
+                    and not has_loaded_weights(self._weights)
+                )
                 self.is_verified = True
             return parent
         # LoRA factors need no parent, and so no download of the base.
@@ -149,6 +156,7 @@ class StartFinder:
         # A restarted job has the mark of its latest pull, whose base may contain what it restores.
         is_declared = parent is not None and parent.is_declared
         start.has_earlier_training = (is_loaded or self._has_other_weights) and not is_declared
+        start.has_replaced_weights = self._has_replaced_weights
         if self.bases is not None:
             start.check_pool(self.bases, self.allows_late_push)
         return start, parent

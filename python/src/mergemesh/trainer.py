@@ -19,6 +19,7 @@ from mergemesh._errors import ClientError, InvalidInputError, MergemeshError
 from mergemesh._parent import (
     CHECKED_START_FILE_NAME,
     PARENT_FILE_NAME,
+    REPLACED_START_FILE_NAME,
     delete_version_mark,
     get_version_mark,
     is_mark_of_start,
@@ -31,7 +32,7 @@ from mergemesh._peft import (
     is_peft_model,
     iterate_base_tensors,
 )
-from mergemesh._pretrained import list_weight_files, read_set_digest
+from mergemesh._pretrained import DIGEST_PREFIX_PATTERN, list_weight_files, read_set_digest
 from mergemesh._push_target import BASE_NAME, PushTarget, StartModel
 from mergemesh._ranks import reduce_on_rank_0
 from mergemesh._rescaling import check_saved_scales
@@ -261,6 +262,11 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         self._check_base_version(names)
         (directory / CHECKED_START_FILE_NAME).touch()
 
+    def _may_cancel_round(self) -> bool:
+        """`base` names another model in each round. A resumed run may give its digest instead."""
+        is_digest = DIGEST_PREFIX_PATTERN.fullmatch(self._create_target().get_parent_name() or "")
+        return self._start.has_replaced_weights and not (is_digest or self._options["force"])
+
     def _prepare_run(
         self, args: TrainingArguments, state: TrainerState, model: Any, reports: list[RankReport]
     ) -> None:
@@ -271,6 +277,9 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
         if (adapted_model := find_adapted_model(model)) is not None:
             self._detector = self._create_detector(adapted_model)
             self._detector.record_checksums()
+            self._detector.compare_remote_embeddings(
+                [it.weights.loaded_tensors for it in reports[1:]]
+            )
         finder = StartFinder(
             model, self._create_target(), self._options["slot"], self._detector, reports
         )
@@ -368,6 +377,8 @@ class PushCallback(TrainerCallback):  # type: ignore[misc]
                 check_saved_scales(model, is_adapter=is_adapter)
                 if is_adapter:
                     self._complete_adapter(adapted_model, path, is_current)
+                if self._may_cancel_round():
+                    (path / REPLACED_START_FILE_NAME).touch()
         except Exception as error:
             if snapshot is not None:
                 shutil.rmtree(snapshot, ignore_errors=True)

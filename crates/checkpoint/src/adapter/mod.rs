@@ -8,7 +8,9 @@ mod named_base;
 mod sidecar;
 mod targets;
 
-pub use self::named_base::{MatchMode, check_named_base, find_named_base_path};
+pub use self::named_base::{
+    MatchMode, check_named_base, check_named_values, compute_named_base_hash, find_named_base_path,
+};
 pub(crate) use self::{
     config::AdapterConfig,
     diffusers::DIFFUSERS_ADAPTER_NAME,

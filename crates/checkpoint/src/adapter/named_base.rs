@@ -1,22 +1,29 @@
 //! Compares the model that an adapter's config names as its base with the pool's base.
 
 use std::{
-    env, fs,
+    env, fs, io,
+    ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use mergemesh_api::{BaseSample, TensorSample};
-use mergemesh_tensor::FloatDtype;
+use mergemesh_codec::compute_payload_hash;
+use mergemesh_tensor::{CheckpointReader, FloatDtype, Layout};
+use mergemesh_types::Hash;
+use rayon::prelude::*;
 use serde_json::Value;
 
 use super::diffusers::read_metadata;
 use crate::{
     CheckpointError, Source,
     error::{Result, list_names},
-    names::{has_suffix, split_layer_index},
+    names::{
+        has_suffix, has_vocabulary_rows, is_buffer, remove_wrapper_segments, split_layer_index,
+    },
     read_json_file,
     sample::{find_majority, is_closer_to_zero, is_informative, read_sampled_values},
-    tensors::round_value,
+    tensors::{FloatTensor, iter_blocks, round_value, round_values},
 };
 
 /// What the named model must have in common with a sample.
@@ -93,6 +100,30 @@ fn has_same_values(left: &[f32], right: &[f32]) -> bool {
     })
 }
 
+/// Returns the index of the base's tensor `name` in `layout`.
+fn find_counterpart(layout: &Layout, name: &str) -> Option<usize> {
+    // A class with a head has a prefix that one without it lacks.
+    layout.find_tensor_index(name).or_else(|| {
+        let mut matches = (layout.get_tensors().iter().enumerate())
+            .filter(|(_, it)| has_suffix(&it.name, name) || has_suffix(name, &it.name));
+        Some(matches.next().filter(|_| matches.next().is_none())?.0)
+    })
+}
+
+fn is_pulled_version(model: &Source) -> Result<bool> {
+    Ok(read_metadata(model.find_main_path())?.contains_key("set_digest"))
+}
+
+fn describe_other_base(model_name: &str, tensor_names: &[String]) -> CheckpointError {
+    CheckpointError::Mismatch(format!(
+        "the adapter was trained on another base: its base_model_name_or_path {model_name:?} has \
+         other values than this base in {}. If that model was fine-tuned from this base, merge \
+         the adapter into it and push the result with --checkpoint. Otherwise push the adapter \
+         to a pool of that model, or pass --force",
+        list_names(tensor_names)
+    ))
+}
+
 /// Returns whether `model` has other values than `sample`, or `None` if that tensor cannot tell.
 /// With `is_version`, only unrelated values count.
 fn compare_tensor(
@@ -102,14 +133,7 @@ fn compare_tensor(
     is_version: bool,
 ) -> Result<Option<bool>> {
     let layout = model.reader.get_layout();
-    // A class with a head has a prefix that one without it lacks.
-    let index = layout.find_tensor_index(&sample.name).or_else(|| {
-        let mut matches = (layout.get_tensors().iter().enumerate()).filter(|(_, t)| {
-            has_suffix(&t.name, &sample.name) || has_suffix(&sample.name, &t.name)
-        });
-        Some(matches.next().filter(|_| matches.next().is_none())?.0)
-    });
-    let Some(index) = index else { return Ok(None) };
+    let Some(index) = find_counterpart(layout, &sample.name) else { return Ok(None) };
     let Some(values) = read_sampled_values(&model.reader, index, sample)? else { return Ok(None) };
     let is_in_layer = split_layer_index(&sample.name).is_some();
     let is_unrelated = is_closer_to_zero(&values, &sample.values);
@@ -133,8 +157,7 @@ fn compare_tensor(
 pub fn check_named_base(adapter: &Source, sample: &BaseSample, mode: MatchMode) -> Result<()> {
     let Some((name, model)) = open_named_base(adapter)? else { return Ok(()) };
     // A merged version differs from the base, and LoRA factors are relative to either.
-    let is_version = mode == MatchMode::RelatedValues
-        || read_metadata(model.find_main_path())?.contains_key("set_digest");
+    let is_version = mode == MatchMode::RelatedValues || is_pulled_version(&model)?;
     let mut verdicts = Vec::new();
     for tensor in &sample.tensors {
         verdicts.extend(
@@ -146,15 +169,70 @@ pub fn check_named_base(adapter: &Source, sample: &BaseSample, mode: MatchMode) 
         // A merged LoRA changes a minority of the tensors, so equal ones must not outvote them.
         verdicts.retain(|(_, differs)| *differs);
     }
-    find_majority(verdicts).map_or(Ok(()), |names| {
-        Err(CheckpointError::Mismatch(format!(
-            "the adapter was trained on another base: its base_model_name_or_path {name:?} has \
-             other values than this base in {}. If that model was fine-tuned from this base, merge \
-             the adapter into it and push the result with --checkpoint. Otherwise push the adapter \
-             to a pool of that model, or pass --force",
-            list_names(&names)
-        )))
+    find_majority(verdicts).map_or(Ok(()), |names| Err(describe_other_base(&name, &names)))
+}
+
+/// Returns the hash that a pool would have for the model that `adapter` names, unless
+/// [`check_named_values`] does not compare that model.
+pub fn compute_named_base_hash(adapter: &Source) -> Result<Option<Hash>> {
+    match open_named_base(adapter)? {
+        Some((_, model)) if !is_pulled_version(&model)? => {
+            Ok(Some(compute_payload_hash(&*model.reader, 0)?))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Returns whether `adapter` may have its own values of the base's tensor `name`. Saved token rows
+/// replace those of the tied matrices too.
+fn may_replace_tensor(adapter: &Source, name: &str) -> bool {
+    adapter.reader.get_layout().get_tensors().iter().any(|tensor| {
+        let saved_name = remove_wrapper_segments(&tensor.name);
+        let has_token_rows =
+            saved_name.contains("trainable_tokens") || has_vocabulary_rows(&saved_name);
+        has_suffix(&saved_name, name) || (has_token_rows && split_layer_index(name).is_none())
     })
+}
+
+/// Returns whether [`has_same_values`] fails for any block of two tensors with one shape.
+fn has_differing_block(left: &FloatTensor, right: &FloatTensor) -> io::Result<bool> {
+    let is_converted = |values: &[f32], sources: &[f32], dtype| {
+        let mut sources = sources.to_vec();
+        round_values(&mut sources, dtype);
+        values == sources
+    };
+    let blocks = Vec::from_iter(iter_blocks(0..left.get_tensor().count_elements()));
+    let compare_block = |block: Range<u64>| {
+        let (left_values, right_values) =
+            (left.read_values(block.clone())?, right.read_values(block)?);
+        // The first two conditions vectorize, and decide nearly every block.
+        Ok(!(is_converted(&left_values, &right_values, left.dtype)
+            || is_converted(&right_values, &left_values, right.dtype)
+            || has_same_values(&left_values, &right_values)))
+    };
+    blocks.into_par_iter().map(compare_block).try_reduce(|| false, |a, b| Ok(a || b))
+}
+
+/// Fails if `adapter` names a model on this machine that differs from `base` in an element which
+/// the adapter does not replace. A sample misses a change of a few rows.
+pub fn check_named_values(adapter: &Source, base: &Arc<CheckpointReader>) -> Result<()> {
+    let Some((name, model)) = open_named_base(adapter)? else { return Ok(()) };
+    if is_pulled_version(&model)? {
+        return Ok(());
+    }
+    for (index, tensor) in base.get_layout().get_tensors().iter().enumerate() {
+        if !is_buffer(&tensor.name)
+            && let Some(expected) = FloatTensor::new(base, index)
+            && let Some(other_index) = find_counterpart(model.reader.get_layout(), &tensor.name)
+            && let Some(actual) = FloatTensor::new(&model.reader, other_index)
+            && actual.get_tensor().shape == tensor.shape
+            && has_differing_block(&actual, &expected)?
+            && !may_replace_tensor(adapter, &tensor.name)
+        {
+            return Err(describe_other_base(&name, std::slice::from_ref(&tensor.name)));
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use mergemesh_checkpoint::{
 use mergemesh_client::{BaseReference, Client, ClientError, Freshness, SlotCache, Upload};
 use mergemesh_codec::{Base, Codec, EncodeOptions, PayloadSource};
 use mergemesh_tensor::{CheckpointReader, ChunkSource, Dtype};
-use mergemesh_types::{Hash, Norm, derive_contribution_id};
+use mergemesh_types::{Norm, derive_contribution_id};
 
 use super::{
     adapted_model::check_adapted_model,
@@ -225,7 +225,7 @@ impl Pusher<'_> {
     async fn describe_base(
         &self,
         parent: Option<&Parent>,
-        mark: Option<Hash>,
+        MarkCheck { base_mark: mark, declared_digest, .. }: MarkCheck,
     ) -> Result<Option<PoolBase>> {
         let (layout, reader) = match (parent, &self.base) {
             (Some(it), _) => (self.client.fetch_base_layout(&self.reference).await?, &it.model),
@@ -233,13 +233,20 @@ impl Pusher<'_> {
             (None, None) => return Ok(None),
         };
         let (reference, folds) = (self.reference.clone(), self.state.bases.list_folds());
-        Ok(Some(PoolBase { reference, layout, reader: reader.clone(), mark, folds }))
+        Ok(Some(PoolBase {
+            reference,
+            layout,
+            reader: reader.clone(),
+            mark,
+            declared_digest,
+            folds,
+        }))
     }
 
     async fn create_fold_check(&self, lineage: &Lineage) -> Result<FoldCheck> {
-        let MarkCheck { checks_factors, checks_weights, base_mark } = self.mark_check;
+        let MarkCheck { checks_factors, checks_weights, .. } = self.mark_check;
         let base = match checks_weights {
-            true => self.describe_base(lineage.get_parent(), base_mark).await?,
+            true => self.describe_base(lineage.get_parent(), self.mark_check).await?,
             false => None,
         };
         Ok(FoldCheck { checks_factors, is_adapter: self.source.is_adapter(), base })
@@ -253,7 +260,12 @@ impl Pusher<'_> {
         let (client, arguments) = (self.client, self.input.arguments);
         let (directory, source) = (create_cache_directory()?, self.source.clone());
         if source.is_adapter() && !arguments.force {
-            check_adapted_model(client, self.pool, &self.reference, &source, parent).await?;
+            let (pool, reference, given_base) =
+                (self.pool, self.reference.clone(), self.base.clone());
+            let open_base = self.open_base(&directory);
+            check_adapted_model(client, pool, &reference, &source, parent, open_base).await?;
+            // The upload does not depend on a copy that only this check has used.
+            self.base = given_base;
         }
         if let Some(parent) = parent {
             let mut conversion = Conversion::new(&parent.model, base_files, &source)?;

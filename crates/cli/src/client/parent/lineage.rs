@@ -31,6 +31,9 @@ use crate::client::{
 /// `PushCallback` writes this file beside the LoRA factors that it pushes, since it has checked their
 /// start before the training.
 const CHECKED_START_NAME: &str = "mergemesh_checked_start";
+/// `PushCallback` writes this file into an input whose run has `parent="base"`, but has started from
+/// other weights than that base and the files that its model has loaded.
+const REPLACED_START_NAME: &str = "mergemesh_replaced_start";
 
 /// The checks that an input needs if no declaration names its start, since its mark may be newer than
 /// its tensors.
@@ -42,6 +45,9 @@ pub struct MarkCheck {
     pub checks_weights: bool,
     /// The mark in the config of the pool's base.
     pub base_mark: Option<Hash>,
+    /// The digest of the pool's base, if a run has declared that base but has had other weights. Only
+    /// a sample that shows an earlier round refuses it then, and not the lack of a sample.
+    pub declared_digest: Option<Hash>,
 }
 
 /// What an input was trained from.
@@ -103,6 +109,8 @@ pub struct Evidence<'a> {
     /// Whether the base may have a folded run of the team, and nothing has seen the start of the input's
     /// LoRA factors, if it has any.
     may_be_restored: bool,
+    /// Whether the input has the file [`REPLACED_START_NAME`].
+    has_replaced_start: bool,
 }
 
 /// Returns whether the config of the adapter at `adapter_path` names the Hub commit of the weights at
@@ -201,6 +209,7 @@ impl<'a> Evidence<'a> {
         Ok(Self {
             may_be_restored: may_have_folded_run
                 && !source.list_shard_paths()[0].with_file_name(CHECKED_START_NAME).exists(),
+            has_replaced_start: path.join(REPLACED_START_NAME).exists(),
             may_repeat_folded_run: may_have_folded_run
                 && has_only_factors
                 && config_mark.filter(is_version).is_none()
@@ -249,9 +258,9 @@ impl<'a> Evidence<'a> {
         parent: Option<&str>,
         is_forced: bool,
     ) -> Result<(Lineage, MarkCheck)> {
-        let Self { client, pool, bases, base_mark, .. } = self;
+        let Self { client, pool, bases, base_mark, has_replaced_start, .. } = self;
         let factor_check =
-            MarkCheck { checks_factors: self.may_be_restored, checks_weights: false, base_mark };
+            MarkCheck { checks_factors: self.may_be_restored, base_mark, ..MarkCheck::default() };
         let (weight_check, no_check) =
             (MarkCheck { checks_weights: true, ..factor_check }, MarkCheck::default());
         let has_weights = !self.has_only_factors;
@@ -265,9 +274,16 @@ impl<'a> Evidence<'a> {
         let selection = Selection::resolve(client, pool, bases, text).await?;
         let is_movable = selection.kind == ParentKind::Movable;
         let lineage = self.confirm_parent(selection, is_forced).await?;
-        if !is_movable {
+        let may_cancel_round = has_weights && (base_mark.is_some() || bases.has_earlier_base());
+        if has_replaced_start && may_cancel_round && matches!(lineage, Lineage::Base) {
+            let declared_digest = Some(bases.base_digest);
+            return Ok((
+                lineage,
+                MarkCheck { checks_factors: false, declared_digest, ..weight_check },
+            ));
+        } else if !is_movable {
             return Ok((lineage, no_check));
-        } else if !has_weights || (base_mark.is_none() && !bases.has_earlier_base()) {
+        } else if !may_cancel_round {
             return Ok((lineage, factor_check));
         }
         // A late checkpoint resembles the folds since its start.

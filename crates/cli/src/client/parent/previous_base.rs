@@ -62,13 +62,20 @@ pub struct PoolBase {
     pub reader: Arc<CheckpointReader>,
     /// The mark in its config.
     pub mark: Option<Hash>,
+    /// See [`super::MarkCheck::declared_digest`].
+    pub declared_digest: Option<Hash>,
     /// The ancestors whose versions were folded, the latest first.
     pub folds: Vec<Ancestor>,
 }
 
-fn describe_reverted_version(set_digest: Hash, name: &str) -> ApiError {
+fn describe_reverted_version(
+    set_digest: Hash,
+    name: &str,
+    declared_digest: Option<Hash>,
+) -> ApiError {
+    let parent = declared_digest.map_or("base".to_owned(), |it| it.to_string());
     let message = format!(
-        "the pool's base contains version {set_digest} of pool {name}, but the input seems to be trained from the base of {name}, so its delta would cancel that version's contributions; name its start with --parent, which takes the name of an ancestor or PATH@DIGEST of a pulled copy, or push it to {name}. If it started from this pool's base, pass --parent base"
+        "the pool's base contains version {set_digest} of pool {name}, but the input seems to be trained from the base of {name}, so its delta would cancel that version's contributions; name its start with --parent, which takes the name of an ancestor or PATH@DIGEST of a pulled copy, or push it to {name}. If it started from this pool's base, pass --parent {parent}"
     );
     ApiError::new(ErrorCode::InvalidPayload, message)
 }
@@ -185,14 +192,18 @@ impl PoolBase {
         for (fold, sample) in self.fetch_fold_samples(client, delta).await? {
             match sample {
                 Some(sample) if is_reverted_to(&sample) => {
-                    bail!(describe_reverted_version(fold.set_digest, &fold.pool));
+                    bail!(describe_reverted_version(
+                        fold.set_digest,
+                        &fold.pool,
+                        self.declared_digest
+                    ));
                 }
                 Some(_) => {}
                 None => lacks_evidence |= self.is_previous_round(fold),
             }
         }
         // A job restores its latest checkpoint, which is of this round once its slot has one.
-        if lacks_evidence && !response.has_run_from_base {
+        if lacks_evidence && !response.has_run_from_base && self.declared_digest.is_none() {
             let cause = "its weights may have been restored after the pull (the node cannot compare it with an earlier round, whose base or folded delta is deleted)";
             bail!(describe_unknown_round("the checkpoint", cause));
         }
@@ -208,7 +219,7 @@ impl PoolBase {
         let searches = pools.iter().map(|pool| find_reverted_version(pool.get_address()));
         for (pool, version) in pools.iter().zip(join_all(searches).await) {
             if let Some(set_digest) = version {
-                bail!(describe_reverted_version(set_digest, &pool.pool));
+                bail!(describe_reverted_version(set_digest, &pool.pool, self.declared_digest));
             }
         }
         Ok(())

@@ -1,0 +1,9 @@
+# An adapter of a model with a few other rows was accepted
+
+- **Found by** an independent model-run test of the limits that the journal and documents admit.
+- **Symptom.** A team set the embeddings of some tokens, saved the model and trained an adapter on it. The pool merged the adapter without those rows.
+- **Cause.** The model in `base_model_name_or_path` was compared with the base in 128 values of each tensor.
+- **Fix.** A model that passes the sample is compared in every element, except in the tensors and token rows that the adapter may replace. `push` first hashes it, so a model with the base's bytes needs no download.
+- **Cost.** Each push of an adapter reads its named model, unless that is a pulled version. For a model in another dtype or with other names, the client downloads the base once.
+- **Test.** `test_push_refuses_other_rows_unless_the_adapter_replaces_them` and `test_merge_refuses_an_adapter_of_a_model_with_other_rows`.
+- **Limit.** A resized matrix has only the sample. So have the tensors outside the layers, if the adapter saves any token rows.
