@@ -73,11 +73,11 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | **Inputs that give a wrong model** | | |
 | unmarked_continuation_survives_retraction | An unmarked continuation of a merge passes without `--parent` | [Fixed](bugs/unmarked-continuation-survives-retraction.md): `test_refuses_a_long_continuation_of_a_download_from_any_node`. Open for an unsampled version: `test_refuses_a_continuation_of_a_small_part_of_the_served_sum` |
 | previous_base_checkpoint_cancels_round | A checkpoint of the previous base reverts the earlier round | [Fixed](base-contents.md) for a base that equals a version: `test_a_pool_that_is_created_from_a_version_has_its_contributions`. Open for a base that was trained further: the input tests |
-| callback_trusts_base_under_fresh_mark, found later | `PushCallback(parent="base")` accepts an earlier round's weights under a fresh mark | [Open](bugs/callback-with-parent-base-cancels-previous-round.md): the input tests |
+| callback_trusts_base_under_fresh_mark, found later | `PushCallback(parent="base")` accepts an earlier round's weights under a fresh mark | [Fixed](bugs/callback-trusts-base-under-fresh-mark.md) as far as a sample shows that round: `test_the_callback_refuses_an_earlier_round_under_the_mark_of_the_next` |
 | half_written_checkpoint_accepted | A copy with shards of two saves is merged | [No fix](bugs/copy-of-half-written-checkpoint-is-accepted.md): it has the bytes of a valid save |
-| adapter_of_other_base_accepted | An adapter of other weights passes | Fixed for a fine-tuned version of the pool: `test_refuses_an_adapter_of_a_fine_tuned_version`. [No fix](bugs/adapter-of-other-base-is-accepted.md) without the named model, of which an adapter has nothing. Open for a few changed rows (the input tests), and for [a related pool's version](bugs/adapter-of-other-pools-base-is-accepted.md) (no test) |
+| adapter_of_other_base_accepted | An adapter of other weights passes | Fixed for a fine-tuned version of the pool: `test_refuses_an_adapter_of_a_fine_tuned_version`. [No fix](bugs/adapter-of-other-base-is-accepted.md) without the named model, of which an adapter has nothing. [Fixed](bugs/adapter-of-model-with-other-rows-is-accepted.md) for a few changed rows. Open for [a related pool's version](bugs/adapter-of-other-pools-base-is-accepted.md) (no test) |
 | wrong_parent_digest_trusted | A wrong digest as the parent gives a wrong delta | [No fix](run-starts.md#missing-evidence): any checkpoint is a valid training of any parent, so a digest is the last override. The callback [restores a stale mark](../docs/reference/python.md#resumed-runs), and refuses weights that equal another version |
-| sharded_training_silently_dropped | A change of frozen tensors that rank 0 cannot compare is omitted | [Open](bugs/sharded-callback-omits-frozen-training.md): the input tests, for fused experts |
+| sharded_training_silently_dropped | A change of frozen tensors that rank 0 cannot compare is omitted | [Fixed](bugs/sharded-callback-omits-frozen-training.md) for fused tensors and for embeddings on any rank. Open for other ranks' experts: the input tests |
 | constant_tied_tensors_diverge | Under DARE, the copies of a constant tied tensor differ | [Open](bugs/constant-tied-tensor-diverges.md) for other names than a head's bias: the input tests. Existing pools are as in the next row |
 | spec_1_pools_keep_wrong_arithmetic | Pools of merge spec 1 keep its errors | [No fix](merge-spec-2.md): a digest keeps its bytes. A new pool has the current spec |
 | wrong_inputs_of_earlier_releases_stay | Wrong deltas of earlier releases stay merged, and an old pool with FP8 codes accepts plain deltas | No fix for the first: a node has the delta and not its source. [The changelog](../CHANGELOG.md#wrong-results-of-earlier-releases) names them. [Open](bugs/adapter-ignores-fp8-scales.md) for the second, without a test |
@@ -139,8 +139,5 @@ These gaps were examined for a small fix, and none was built.
 |---|---|
 | A first pin beside an unpin | The earlier argument, that a retry looks the same, no longer holds, since a pin has a `request_id`. A first pin would have to be a `RepeatPin` too, which 3e43869e cannot read, and which counts for a team of its own |
 | The count of one region | A confirmation names no node, so nothing says which ones a loss voids. Asking again whenever a remote member is marked down would fire the alert for all data in every partition |
-| `parent="base"` under a fresh mark | The control case shows that the sample of `push` detects it. But `base` is also the documented override of that sample, and a run from its own checkpoint of this round has other weights too |
 | A base that was trained further | It has no ancestor, so only the sample applies, and a large update hides the reverted delta. Requiring `--parent` for every marked base would refuse ordinary state dicts |
-| Fused shards | Refusing every tensor that cannot be compared would refuse LoRA on each sharded mixture of experts, and under ZeRO-3 |
-| A few changed rows | It needs the whole base for each adapter, whose push now downloads only a sample |
 | Constant tied tensors | It needs a new merge spec, and the base's values cannot show which equal constants are shared |
