@@ -81,7 +81,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | constant_tied_tensors_diverge | Under DARE, the copies of a constant tied tensor differ | [Open](bugs/constant-tied-tensor-diverges.md) for other names than a head's bias: the input tests. Existing pools are as in the next row |
 | spec_1_pools_keep_wrong_arithmetic | Pools of merge spec 1 keep its errors | [No fix](merge-spec-2.md): a digest keeps its bytes. A new pool has the current spec |
 | wrong_inputs_of_earlier_releases_stay | Wrong deltas of earlier releases stay merged, and an old pool with FP8 codes accepts plain deltas | No fix for the first: a node has the delta and not its source. [The changelog](../CHANGELOG.md#wrong-results-of-earlier-releases) names them. [Open](bugs/adapter-ignores-fp8-scales.md) for the second, without a test |
-| config_change_accepted | An architectural key with an unknown default is only listed | [Open](ties-and-configs.md#configs): the input tests. No fix for an input without a config |
+| config_change_accepted | An architectural key with an unknown default is only listed | [No fix](bugs/unknown-config-key-is-accepted.md) without the class's code: the input tests. Nor for an input without a config |
 | barely_trained_save_gets_second_id | A barely trained BF16 save gets another id where its first is unknown | [No fix](bugs/barely-trained-bf16-save-changes-id.md): a training from the rounded base gives the same bytes. The deltas differ by the base's rounding error |
 | running_statistics_survive_retraction | A short training keeps a part of its parent's running statistics | [No fix](bugs/parent-makes-running-variance-negative.md): that part depends on the momentum and the batches, which a checkpoint lacks |
 | **Security** | | |
@@ -133,11 +133,11 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 
 ## Attempts
 
-These gaps were examined for a small fix, and none was built.
+These gaps were examined for a small fix, and none was kept.
 
 | Gap | Why not |
 |---|---|
 | A first pin beside an unpin | The earlier argument, that a retry looks the same, no longer holds, since a pin has a `request_id`. A first pin would have to be a `RepeatPin` too, which 3e43869e cannot read, and which counts for a team of its own |
 | The count of one region | A confirmation names no node, so nothing says which ones a loss voids. Asking again whenever a remote member is marked down would fire the alert for all data in every partition |
 | A base that was trained further | It has no ancestor, so only the sample applies, and a large update hides the reverted delta. Requiring `--parent` for every marked base would refuse ordinary state dicts |
-| Constant tied tensors | It needs a new merge spec, and the base's values cannot show which equal constants are shared |
+| Constant tied tensors | [Grouping all equal constants](bugs/constant-tied-tensor-diverges.md) changes the digests of ordinary bases, so it needs a new merge spec |

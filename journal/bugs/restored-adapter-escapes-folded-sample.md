@@ -7,3 +7,7 @@
 - **Cost:** More new adapters with a fixed seed and similar data need `--parent base`, in any slot. `PushCallback` needs none if it has compared the weights.
 - **Test:** `test_refuses_restored_factors_that_differ_from_the_last_folded_payload` and `test_refuses_a_restored_adapter_in_any_form_and_slot`.
 - **Rejected:** Comparing every checkpoint. A full fine-tune has no random factor, and on one data set learns much the same in each round: `test_accepts_a_full_fine_tune_that_repeats_its_folded_update`. So a merged adapter that has also trained its norms counts as a full fine-tune.
+- **Attempt for a high rank.** Without the test of the rank, the merged adapter with `r=64` is refused, but so are both cases of `test_accepts_a_partial_fine_tune_that_repeats_its_folded_update`.
+  A higher limit only moves the gap: at the rank of the matrix, any partial fine-tune has the bytes of a merged adapter.
+- **Attempt for old rounds.** With 64 folded payloads instead of 4, `test_refuses_an_adapter_that_is_restored_from_five_rounds_ago` passes, and so do the other tests of parents. It was not kept.
+  The sample cannot tell such an adapter from [a new one with its seed and data](new-adapter-is-refused-in-later-round.md), so a job that returns to an earlier data set would be refused. The gap would remain for older rounds and evicted payloads.
