@@ -65,6 +65,8 @@ pub struct VersionLog {
     last_sequence: u64,
     last_set: ContributionSet,
     last_slots: VersionSlots,
+    /// Whether a version's slots can change until the next entry is written, as those of a served one do.
+    has_mutable_slots: bool,
     unconfirmed: Option<WrittenVersion>,
     unsynced_paths: BTreeSet<PathBuf>,
 }
@@ -130,6 +132,7 @@ impl VersionLog {
             last_sequence: 0,
             last_set: ContributionSet::default(),
             last_slots: VersionSlots::default(),
+            has_mutable_slots: false,
             unconfirmed: None,
             unsynced_paths: BTreeSet::new(),
         };
@@ -213,6 +216,7 @@ impl VersionLog {
             added_count: added.len() as u64,
             removed_count: removed.len() as u64,
         };
+        let slots = self.resolve_previous_slots(slots);
         let changes = slots.compute_changes(&self.last_slots);
         // Only a frame of the same segment can change the slots of the previous version.
         let scale = 1 + usize::from(!changes.previous.is_empty());
@@ -335,6 +339,19 @@ impl VersionLog {
             }
         }
         Ok(None)
+    }
+
+    /// Fails if an unreadable block may hide the digest whose [`Hash::get_prefix`] is `prefix`.
+    pub fn check_readable(&self, prefix: u64) -> io::Result<()> {
+        for (segment, prefixes) in &self.segments {
+            let path = self.get_segment_path(*segment);
+            if prefixes.as_ref().is_none_or(|prefixes| prefixes.contains(&prefix))
+                && read_intact_blocks(&path)?.is_some_and(|(_, has_unread_block)| has_unread_block)
+            {
+                return Err(io::Error::other(format!("a block of {path:?} gives an I/O error")));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the latest publication of the digest, and its set.
@@ -595,6 +612,40 @@ mod tests {
                 [1, 3, 4, 5].map(|it| open_log(name).read_slots(&create_digest(it)).unwrap());
             assert_eq!(found, [1, 30, 4, 5].map(|sequence| Some(create_slots(sequence))));
         }
+    }
+
+    #[test]
+    fn a_restart_leaves_only_the_slots_that_the_next_version_confirms() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = |name| VersionLog::open(directory.path().join(name)).unwrap();
+        let open_source = || open_log("source").with_mutable_slots();
+        let read_slots = |log: &mut VersionLog| log.read_slots(&create_digest(2)).unwrap();
+        append_versions(&mut open_source(), 2);
+        assert_eq!(read_slots(&mut open_source()), Some(VersionSlots::default()));
+        let bytes = open_source().export_versions(1, |_| true).unwrap();
+        open_log("copies").import_versions(&bytes, &mut Default::default()).unwrap();
+        assert_eq!(read_slots(&mut open_log("copies")), None);
+
+        // Version 3 lacks contribution 2, and has 3 and 4 in the same slots.
+        append_versions(&mut open_source(), 1);
+        let expected = VersionSlots::from_iter(create_slots(2).iter().skip(1));
+        assert_eq!(read_slots(&mut open_source()), Some(expected));
+    }
+
+    #[test]
+    fn reports_an_unreadable_block_that_may_hide_a_digest() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_log = || VersionLog::open(directory.path().to_owned()).unwrap();
+        let mut log = open_log();
+        append_versions(&mut log, 2);
+        let [logged_prefix, other_prefix] = [1, 9].map(|it| create_digest(it).get_prefix());
+        let fault = ReadFault::inject(&log.get_segment_path(1), 0..1);
+        let reopened_log = open_log();
+        assert!(log.check_readable(logged_prefix).is_err());
+        assert!(log.check_readable(other_prefix).is_ok());
+        assert!(reopened_log.check_readable(other_prefix).is_err());
+        drop(fault);
+        assert!(reopened_log.check_readable(other_prefix).is_ok());
     }
 
     #[test]

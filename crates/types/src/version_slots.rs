@@ -80,6 +80,17 @@ impl VersionSlots {
         pairs.flat_map(|(own, other)| own.symmetric_difference(other)).copied().collect()
     }
 
+    /// Returns the assignments of the contributions that have the same slots in `other`.
+    pub fn select_unchanged(&self, other: &Self) -> Self {
+        let mut slots = self.clone();
+        for (id, _) in self.list_changes(other) {
+            for assignment in self.0[usize::from(id[0])].range((id, [0; 8])..=(id, [u8::MAX; 8])) {
+                slots.get_bucket_mut(id).remove(assignment);
+            }
+        }
+        slots
+    }
+
     /// Applies a result of [`Self::list_changes`].
     pub fn apply_changes(&mut self, changes: &[SlotAssignment]) {
         for change in changes {

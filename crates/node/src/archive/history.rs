@@ -74,7 +74,8 @@ impl History {
                     LogKind::Variants => Some("variants"),
                     LogKind::Copies => Some("copies"),
                 });
-                entry.insert(VersionLog::open(directory)?)
+                let log = VersionLog::open(directory)?;
+                entry.insert(if kind == LogKind::Published { log.with_mutable_slots() } else { log })
             }
         })
     }
@@ -201,6 +202,20 @@ impl Archive {
             LogKind::ALL.into_iter().find_map(search_log).transpose()
         };
         self.run_reader(account, search).await.ok()?
+    }
+
+    /// Fails if a read error may hide the digest whose [`Hash::get_prefix`] is `prefix`.
+    pub async fn check_history_readable(
+        self: &Arc<Self>,
+        account: &Account,
+        pool_id: Hash,
+        prefix: u64,
+    ) -> Result<(), ApiError> {
+        self.run_reader(account, move |history, logs| {
+            let check_log = |kind| history.open_log(logs, pool_id, kind)?.check_readable(prefix);
+            LogKind::ALL.into_iter().try_for_each(check_log)
+        })
+        .await
     }
 
     /// Returns the entry of a set that this node has merged. Copies of manifests don't count.

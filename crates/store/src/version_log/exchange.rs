@@ -6,7 +6,6 @@ use mergemesh_types::{ContributionSet, SetDifference, VersionSlots};
 
 use super::{
     EntrySlots, Frame, MAX_SEGMENT_COUNT, Publication, VersionLog, decode_frame, encode_frame,
-    slots::amend_slots,
 };
 
 impl VersionLog {
@@ -81,7 +80,7 @@ impl VersionLog {
             if is_selected(index) {
                 let SetDifference { added, removed } = exported_set.compute_difference(&set);
                 let removed = removed.iter().map(|entry| entry.contribution_id).collect();
-                let current = amend_slots(slots.clone(), frames.get(index + 1));
+                let current = self.amend_slots(slots.clone(), &frames, index);
                 let last_slots = EntrySlots { previous: None, current };
                 let slots = last_slots.compute_changes(&exported_slots);
                 bytes.extend(encode_frame(&Frame { entry: frame.entry, removed, added, slots }));

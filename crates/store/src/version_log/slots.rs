@@ -11,6 +11,7 @@ use super::{Frame, VersionLog};
 #[derive(Clone, Default)]
 pub struct EntrySlots {
     /// The last slots of the previous entry's version, which may have changed while it was served.
+    /// `None` if this process has not served it.
     pub previous: Option<VersionSlots>,
     pub current: VersionSlots,
 }
@@ -45,20 +46,44 @@ pub(super) fn replay_slots(frames: &[Frame]) -> VersionSlots {
     slots
 }
 
-/// Returns the last slots of the version before `next_frame`, which was logged with `slots`.
-pub(super) fn amend_slots(mut slots: VersionSlots, next_frame: Option<&Frame>) -> VersionSlots {
-    slots.apply_changes(next_frame.map_or(&[], |frame| &frame.slots.previous));
-    slots
-}
-
 impl VersionLog {
-    /// Returns the slots of the digest's latest entry, unless that has none.
+    /// Makes this the log of served versions. A write can change their slots without a new entry.
+    pub fn with_mutable_slots(self) -> Self {
+        Self { has_mutable_slots: true, ..self }
+    }
+
+    /// A restart loses the changes of the last version's slots. Only the logged slots that the next
+    /// version has too stay known.
+    pub(super) fn resolve_previous_slots(&self, mut slots: EntrySlots) -> EntrySlots {
+        if self.has_mutable_slots && slots.previous.is_none() {
+            slots.previous = Some(self.last_slots.select_unchanged(&slots.current));
+        }
+        slots
+    }
+
+    /// Returns the last slots of the version that `frames[index]` has logged with `slots`.
+    pub(super) fn amend_slots(
+        &self,
+        mut slots: VersionSlots,
+        frames: &[Frame],
+        index: usize,
+    ) -> VersionSlots {
+        let is_last = frames[index].entry.publication.sequence == self.last_sequence;
+        if self.has_mutable_slots && is_last {
+            return VersionSlots::default();
+        }
+        slots.apply_changes(frames.get(index + 1).map_or(&[], |frame| &frame.slots.previous));
+        slots
+    }
+
+    /// Returns the known slots of the digest's latest entry, unless that was logged without any.
     pub fn read_slots(&mut self, set_digest: &Hash) -> io::Result<Option<VersionSlots>> {
         let Some(segment) = self.find_segment(set_digest)? else { return Ok(None) };
         let (frames, _) = self.read_segment(segment)?;
         let index = frames.iter().rposition(|it| it.entry.publication.set_digest == *set_digest);
-        let slots =
-            index.map(|index| amend_slots(replay_slots(&frames[..=index]), frames.get(index + 1)));
-        Ok(slots.filter(|slots| !slots.is_empty()))
+        let Some(index) = index else { return Ok(None) };
+        let logged = replay_slots(&frames[..=index]);
+        let slots = self.amend_slots(logged.clone(), &frames, index);
+        Ok((!logged.is_empty() || !slots.is_empty()).then_some(slots))
     }
 }

@@ -2,7 +2,7 @@
 
 use mergemesh_api::{ApiError, ErrorCode, VersionSelector};
 use mergemesh_crdt::{OrSet, PinElement, PinnedVersion};
-use mergemesh_types::{Contribution, Hash, VersionSlots};
+use mergemesh_types::{Contribution, ContributionSet, Hash, SlotPrefix, VersionSlots};
 
 use crate::{
     Node, VersionDescription, service::channels::reads::find_channel, storage::read_slots,
@@ -68,6 +68,7 @@ impl Node {
     }
 
     /// Returns the slots with which this node last published the set, or else derived or copied it.
+    /// They omit the contributions whose slots a restart has made uncertain.
     pub(crate) async fn find_local_slots(
         &self,
         pool_id: Hash,
@@ -85,8 +86,27 @@ impl Node {
         }
     }
 
-    /// Returns the slots in the pinned manifest `manifest_hash`, or else the last ones of the set. If
-    /// no node has recorded them, they cover only the contributions that have had one slot.
+    /// Lists each of `contributions` that `slots` lacks, with all slots that it has had.
+    pub(crate) async fn list_candidate_slots(
+        &self,
+        pool_id: Hash,
+        contributions: &ContributionSet,
+        slots: &VersionSlots,
+    ) -> Vec<(Hash, Vec<SlotPrefix>)> {
+        let list_slots = |_: &_, set: &OrSet, entry: &Contribution| {
+            let slots = set.list_slots(&entry.contribution_id);
+            Some((
+                entry.contribution_id,
+                Vec::from_iter(slots.iter().map(|it| it.compute_prefix())),
+            ))
+        };
+        let mut entries = contributions.to_vec();
+        entries.retain(|entry| slots.list_slots(&entry.contribution_id).is_empty());
+        self.map_in_batches(pool_id, &entries, list_slots).await
+    }
+
+    /// Returns the slots in the pinned manifest `manifest_hash`, or else the last ones of the set. They
+    /// omit a contribution that has had several slots, if no node has recorded those of this version.
     pub(crate) async fn find_version_slots(
         &self,
         description: &VersionDescription,
@@ -101,36 +121,34 @@ impl Node {
         if manifest_hash.is_some() && find_named().is_none() {
             self.synchronize_records().await?;
         }
-        let named = find_named();
+        let (named, mut slots) = (find_named(), VersionSlots::default());
+        let list_candidates = async |slots: &VersionSlots| {
+            self.list_candidate_slots(pool_id, &description.contributions, slots).await
+        };
         if named.is_some() {
             // A manifest without slots is older than any publication that has recorded them.
             if let Some(slots) = self.read_pinned_slots(named).await? {
                 return Ok(slots);
             }
-        } else if let Some(slots) = self.find_local_slots(pool_id, set_digest).await {
-            return Ok(slots);
+        } else if let Some(local_slots) = self.find_local_slots(pool_id, set_digest).await {
+            slots = local_slots;
+            if list_candidates(&slots).await.is_empty() {
+                return Ok(slots);
+            }
         } else if let Some(slots) =
             self.read_pinned_slots(self.find_pin(pool_id, set_digest)).await?
         {
             return Ok(slots);
         }
         self.synchronize_records().await?;
-        let list_slots = |_: &_, set: &OrSet, entry: &Contribution| {
-            let slots = set.list_slots(&entry.contribution_id);
-            Some((
-                entry.contribution_id,
-                Vec::from_iter(slots.iter().map(|it| it.compute_prefix())),
-            ))
-        };
-        let entries = description.contributions.to_vec();
-        let mut candidates = self.map_in_batches(pool_id, &entries, list_slots).await;
+        let mut candidates = list_candidates(&slots).await;
         if named.is_none()
             && candidates.iter().any(|(_, slots)| slots.len() > 1)
-            && let Some(slots) = self.fetch_version_slots(pool_id, set_digest).await?
+            && let Some(peer_slots) = self.fetch_version_slots(pool_id, set_digest).await?
         {
-            return Ok(slots);
+            slots = peer_slots;
+            candidates = list_candidates(&slots).await;
         }
-        let mut slots = VersionSlots::default();
         candidates.retain(|(_, prefixes)| prefixes.len() == 1);
         candidates
             .into_iter()

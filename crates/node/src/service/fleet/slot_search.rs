@@ -23,9 +23,16 @@ pub(super) struct SlotQuestion {
 }
 
 impl Node {
+    /// A node that is uncertain of a contribution's slots leaves the answer to the others.
     pub(super) async fn answer_slot_question(&self, question: SlotQuestion) -> Option<Vec<u8>> {
-        let slots = self.find_local_slots(question.pool_id, question.set_digest).await?;
-        let Some(first_index) = question.first_index else { return Some(Vec::new()) };
+        let SlotQuestion { pool_id, set_digest, first_index } = question;
+        let slots = self.find_local_slots(pool_id, set_digest).await?;
+        let Some(first_index) = first_index else {
+            let entry = self.search_history(pool_id, move |log| log.read_version(&set_digest));
+            let contributions = entry.await.map(|(_, set)| set).unwrap_or_default();
+            let candidates = self.list_candidate_slots(pool_id, &contributions, &slots).await;
+            return candidates.iter().all(|(_, slots)| slots.len() <= 1).then(Vec::new);
+        };
         Some(encode_value(&Vec::from_iter(slots.iter().skip(first_index).take(PAGE_ENTRY_COUNT))))
     }
 
