@@ -88,3 +88,24 @@ fn peers_that_are_still_copying_do_not_end_the_copy_of_the_only_history() {
     let is_lacking = |index: &usize| !has_in_history(&cluster, *index, &version.set_digest);
     assert_eq!(Vec::from_iter((0..node_count).filter(is_lacking)), [0; 0]);
 }
+
+#[test]
+fn a_lookup_names_the_node_and_the_file_of_an_unreadable_history() {
+    let cluster = TestCluster::start_with_pool();
+    let history_path = cluster.get_path("data/node-0/history");
+    wait_until_equal(|| fs::read_dir(&history_path).map_or(0, Iterator::count), 1);
+    let pool_path = fs::read_dir(history_path).unwrap().next().unwrap().unwrap().path();
+    // Every read of a directory fails, also for root.
+    let segment_name = format!("variants/{:020}", 1);
+    fs::create_dir_all(pool_path.join(&segment_name)).unwrap();
+    let request_line = format!("GET /v1/pools/chat/manifest?version={}", "0".repeat(64));
+    let address = get_text(&cluster.description["nodes"][0]["listen"]);
+    for (node_index, message_part) in [(0, segment_name.as_str()), (1, address)] {
+        assert_error(
+            cluster.build_request(node_index, &request_line),
+            500,
+            "internal",
+            message_part,
+        );
+    }
+}

@@ -75,7 +75,11 @@ impl History {
                     LogKind::Copies => Some("copies"),
                 });
                 let log = VersionLog::open(directory)?;
-                entry.insert(if kind == LogKind::Published { log.with_mutable_slots() } else { log })
+                entry.insert(if kind == LogKind::Published {
+                    log.with_mutable_slots()
+                } else {
+                    log
+                })
             }
         })
     }

@@ -37,9 +37,9 @@ impl Node {
         }
         let version = format!("{:016x}", prefix.swap_bytes());
         let question = Question::FindDigest { pool_id, prefix };
-        self.search_histories(&question, &version, |result| {
+        let search = self.search_histories(&question, &version, |result| {
             std::future::ready(Ok(decode_rows(&result).next().map(|(_, set_digest)| set_digest)))
-        })
-        .await
+        });
+        self.check_absence(search.await, pool_id, prefix).await
     }
 }

@@ -55,10 +55,46 @@ impl Node {
         set_digest: Hash,
     ) -> Result<VersionDescription, ApiError> {
         let question = Question::HasManifest { pool_id, set_digest };
-        self.search_histories(&question, &set_digest.to_string(), |result| {
+        let version = set_digest.to_string();
+        let search = self.search_histories(&question, &version, |result| {
             self.download_description(pool_id, set_digest, result.route)
-        })
-        .await
+        });
+        self.check_absence(search.await, pool_id, set_digest.get_prefix()).await
+    }
+
+    /// Describes the read error that may hide the digest with `prefix` in this node's history.
+    pub(super) async fn find_history_read_error(
+        &self,
+        pool_id: Hash,
+        prefix: u64,
+    ) -> Option<String> {
+        let archive = &self.0.components.archive;
+        let error =
+            archive.check_history_readable(self.get_account(), pool_id, prefix).await.err()?;
+        Some(format!("node {} {}", self.0.identity.address, error.message))
+    }
+
+    /// Replaces `version_not_found` by the read error of this node or a peer, if that may hide the
+    /// digest with `prefix`.
+    pub(super) async fn check_absence<T>(
+        &self,
+        search_result: Result<T, ApiError>,
+        pool_id: Hash,
+        prefix: u64,
+    ) -> Result<T, ApiError> {
+        if !search_result.as_ref().is_err_and(|error| error.code == ErrorCode::VersionNotFound) {
+            return search_result;
+        }
+        let mut cause = self.find_history_read_error(pool_id, prefix).await;
+        if cause.is_none() {
+            let question = Question::HistoryReadError { pool_id, prefix };
+            let result = self.query_fleet(QueryScope::AnyPeer, &question, SEARCH_TIMEOUT).await;
+            cause = decode_rows::<String>(&result).next().map(|(_, cause)| cause);
+        }
+        let Some(cause) = cause else { return search_result };
+        let version = format!("{:016x}", prefix.swap_bytes());
+        let message = format!("no readable history has version {version}, and {cause}");
+        Err(ApiError::new(ErrorCode::Internal, message))
     }
 
     /// Asks `question` about `version` until `use_answer` returns a value.

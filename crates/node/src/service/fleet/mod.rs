@@ -90,6 +90,11 @@ enum Question {
         condition: Condition,
         detail: WaitDetail,
     },
+    /// The read error that may hide the digest with `prefix` in the node's history.
+    HistoryReadError {
+        pool_id: Hash,
+        prefix: u64,
+    },
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -171,6 +176,9 @@ impl Node {
             }
             Question::FindDigest { pool_id, prefix } => {
                 encode_value(&self.find_local_digest(pool_id, prefix).await?)
+            }
+            Question::HistoryReadError { pool_id, prefix } => {
+                encode_value(&self.find_history_read_error(pool_id, prefix).await?)
             }
             Question::ManifestPage { pool_id, set_digest, first_index } => {
                 encode_value(&self.read_manifest_page(pool_id, set_digest, first_index).await?)

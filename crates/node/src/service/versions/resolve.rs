@@ -42,6 +42,11 @@ pub(super) fn describe_gone(set_digest: Hash, retracted: &[Hash]) -> ApiError {
     ApiError::new(ErrorCode::VersionGone, message)
 }
 
+/// A search gives `internal` if a read error may hide the manifest.
+fn is_manifest_missing(error: &ApiError) -> bool {
+    matches!(error.code, ErrorCode::VersionNotFound | ErrorCode::Internal)
+}
+
 fn describe_withdrawal() -> ApiError {
     let message =
         "this node serves only pinned versions of the pool while its peers contradict its model";
@@ -64,7 +69,7 @@ impl Node {
         let origin = match origin {
             Target::Digest { pool_id, set_digest } => {
                 match self.describe_digest(pool_id, set_digest).await {
-                    Err(error) if error.code == ErrorCode::VersionNotFound => {
+                    Err(error) if is_manifest_missing(&error) => {
                         self.rebuild_folded_version(pool_id, set_digest).await.ok_or(error)?
                     }
                     result => result?,
@@ -137,7 +142,7 @@ impl Node {
             Target::OtherRecipe(description) => Ok(description),
             Target::Digest { pool_id, set_digest } => {
                 match self.describe_digest(pool_id, set_digest).await {
-                    Err(error) if error.code == ErrorCode::VersionNotFound => {
+                    Err(error) if is_manifest_missing(&error) => {
                         let folded = self.rebuild_folded_version(pool_id, set_digest).await;
                         self.derive_variant(
                             address,
