@@ -63,7 +63,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | resubmission_forgets_early_revisions | A node without the records of a revision that is over 64 resubmissions old shows its slot's predecessor | [Open](bugs/seed-52009110.md): `a_winner_is_retracted_after_any_number_of_resubmissions` |
 | outdated_node_ready_after_finalize | A node of the previous release stays ready after a finalization | [No fix](../docs/reference/fleet.md#finalization): it runs the released code, which only a record can stop |
 | upgrade_cancels_admin_write | A deactivation cancels an admin's concurrent write at a node of d9e2014f | [No fix](../docs/reference/slots.md#partitions): that record names no role. This release does not link with such a node |
-| digest_rollback_takes_stale_slots | After a restart, a rollback by digest restores earlier slots, so a run's next checkpoint counts beside its predecessor | [Open](bugs/restart-forgets-slots-of-digest.md): `restart_forgets_slots_of_digest` |
+| digest_rollback_takes_stale_slots | After a restart, a rollback by digest restores earlier slots, so a run's next checkpoint counts beside its predecessor | [Fixed](bugs/restart-forgets-slots-of-digest.md): `restart_forgets_slots_of_digest` |
 | replaces_takes_all_inactive_slots | `--replaces` takes every slot of a target that is inactive in all | [Design](../docs/reference/slots.md): only clocks order the writes of different slots. `--slot` names one |
 | channel_resolves_to_nothing | In seed 945509372, a served channel resolves to no version | [Fixed](bugs/failing-seeds-of-740d9087.md) in the oracle, which required a move that the channel had left: `a_restored_channel_must_serve_its_held_version_unless_it_had_moved_on` |
 | entry_node_lacks_own_write | A node denies a write that it has acknowledged | [Fixed](bugs/entry-node-lacks-own-write.md): `entry_node_lacks_own_write` |

@@ -40,4 +40,4 @@ A scrub still rewrites a log with an unreadable block if it can read every recor
 - A bad sector in the log delays one start by 10 s, and leaves a file of the log's size until an operator deletes it. If every node has one, a start of the whole fleet needs `--whole-fleet-start`.
 - A bad sector in `node-id`, `members` or `key-fingerprints` stops the node until that file is deleted.
 - With `--whole-fleet-start`, a node serves what it could read, and adds the rest when it arrives.
-- While the only copy of a history segment is unreadable, a pull by one of its digests gets `version_not_found` instead of an error that names the cause.
+- While a history segment is unreadable, a lookup of an unknown digest at that node or a peer gives [`internal`](bugs/unreadable-history-gives-version-not-found.md).

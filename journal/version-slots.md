@@ -24,4 +24,4 @@ A set digest covers contribution ids and weights, so it cannot say in which slot
 
 16 bytes for each live slot in memory, in a pinned manifest and in a segment's first frame. Each version copies and compares the pairs once.
 A variant has a second frame and fsync. An ambiguous version of an earlier release needs a manual step before its rollback or fork.
-A node that restarts between a change of only the slots and its next version keeps the earlier slots of that digest.
+A restart loses the amendment, so the last version keeps [only the pairs that the next one has too](bugs/restart-forgets-slots-of-digest.md).

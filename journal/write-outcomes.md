@@ -57,13 +57,14 @@ A rollback asserts every slot.
 
 A rollback must name the head of that slot, even if it changes nothing. Otherwise a node that lags would write below the head, and advance nothing; the simulation's seed 970000234 showed that.
 
-The cost is a `conflict` for each guarded write that runs during a rollback of its pool. A push across a partition to a slot that the rollback leaves unchanged counts as following it, and fails no wait.
+The cost is a `conflict` for each guarded write that runs during a rollback of its pool.
 
-### Open
+### A push to an unchanged slot
 
-**That push should fail the rollback's wait** (`a_rollback_is_lost_after_a_concurrent_push_to_any_slot`). A slot write names only its slot's head, so the push has the same record before and after the rollback.
-Comparing the version with the rollback's target would fail the wait for every later push, and timestamps would let clocks decide. A fix needs a record kind in which each slot write also names the rollback head.
+A slot write names only its slot's head, so such a push has the same record before and after the rollback.
 
-That alone is not enough, since the writes before the rollback name the older head too. The wait must also know which of those the rollback has observed. The `write_id` has a free word for their count, and a node
-with a higher count would report the loss. That needs a counter for each rollback head in the snapshot, and must skip duplicates and second attempts. It would also fail the wait on a healthy fleet whenever a push to any slot
-commits during the rollback. It was designed, but not built.
+| Option | Result |
+|---|---|
+| Each slot write names the rollback head, and the `write_id` counts the observed ones | Exact, but it needs a record kind, and a counter for each rollback head in the snapshot |
+| Compare the live set with the rollback's target | Every later push would fail the wait |
+| **The same, for the contributions without a record that is later than the rollback** | [Chosen](bugs/rollback-wait-misses-push-to-unchanged-slot.md). Clocks decide only the wait's result, and no state |

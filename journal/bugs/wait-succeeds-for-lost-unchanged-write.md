@@ -20,4 +20,4 @@ These come from reading, and have no test.
 - `3e43869e` cannot resolve the new ids, so a deactivation keeps the earlier id until the fleet is finalized.
 - A push to a slot without `head` and `request_id` may store nothing, and cannot be told from a retry. Until the fleet is finalized, no duplicate push or activation stores a write. Its wait names the earlier write.
 - A team's deactivation keeps the earlier id if its node already has such an activated contribution, since a request may name only some of the team's contributions.
-- The rule does not suit [a rollback's unchanged slots](../write-outcomes.md#open): every push during the wait would fail it.
+- The rule does not suit [a rollback's unchanged slots](../write-outcomes.md#a-push-to-an-unchanged-slot): every push during the wait would fail it.
