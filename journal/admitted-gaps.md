@@ -21,7 +21,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | deleted_pool_evicted_before_its_period | A deleted pool's files go before 7 days | [Design](../docs/reference/pools.md#deletion), for the same reason |
 | upgrade_rollback_leaves_no_payload | A rollback across a partition leaves an inactive contribution without a payload | [Fixed](bugs/partitioned-rollback-of-moved-push-keeps-no-payload.md) once any release has finalized the fleet: `some_side_of_a_partition_holds_the_payload_of_each_live_or_inactive_contribution`. Open before that: `a_rollback_before_any_finalization_requires_no_payload_that_the_other_side_has_replaced` |
 | unleased_removal_expires_payload | A contribution that is removed and concurrently replaced expires | [No fix](unleased-removals.md#the-rule): the other side may have evicted it before the heal. It is listed as `replaced` |
-| unpin_removes_concurrent_pin | An unpin removes its team's pin on the other side of a partition | [Fixed](bugs/unpin-removes-concurrent-repin.md) for a repeated pin: `an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_their_team`. Open for a first one: `unpin_removes_concurrent_first_pin` |
+| unpin_removes_concurrent_pin | An unpin removes its team's pin on the other side of a partition | [Fixed](bugs/unpin-removes-concurrent-repin.md) for a repeated pin: `an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_their_team`. [Fixed](bugs/unpin-removes-concurrent-first-pin.md) for a first one with a `request_id`: `unpin_removes_concurrent_first_pin` |
 | open_eviction_seeds | Seeds 52009077 and 53008734 deleted files early after a restart | Open, without a test. [They](fault-testing.md) were never diagnosed, and replay only at their commit |
 | backup_restore_loses_later_writes | A restore lacks later pushes and retractions | No fix: after the loss of every disk, nothing has them. The missing history is [design](../docs/reference/backups.md#content) |
 | concurrent_backups_not_excluded | Two runs of `backup create` delete each other's objects | [Fixed](bugs/overlapping-backups-delete-objects.md): `crates/cli/tests/system/backup/overlap.rs`. One generation for each location is [design](../docs/reference/backups.md#backup-create) |
@@ -137,7 +137,6 @@ These gaps were examined for a small fix, and none was kept.
 
 | Gap | Why not |
 |---|---|
-| A first pin beside an unpin | The earlier argument, that a retry looks the same, no longer holds, since a pin has a `request_id`. A first pin would have to be a `RepeatPin` too, which 3e43869e cannot read, and which counts for a team of its own |
 | The count of one region | A confirmation names no node, so nothing says which ones a loss voids. Asking again whenever a remote member is marked down would fire the alert for all data in every partition |
 | A base that was trained further | It has no ancestor, so only the sample applies, and a large update hides the reverted delta. Requiring `--parent` for every marked base would refuse ordinary state dicts |
 | Constant tied tensors | [Grouping all equal constants](bugs/constant-tied-tensor-diverges.md) changes the digests of ordinary bases, so it needs a new merge spec |

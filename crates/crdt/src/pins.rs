@@ -39,8 +39,8 @@ pub enum PinOwner<'a> {
 /// are revisions. So pins of one name that were made concurrently all keep their bytes.
 ///
 /// An unpin spares the pins of teams that it has not observed. A concurrent pin of an observed team
-/// cannot be told from a retry, so it is removed. The repetition of a live pin names its request, and so
-/// counts as the pin of a further team.
+/// cannot be told from a retry, so it is removed, unless it names its request. Such a pin is a
+/// [`Repetition`], even the first, and counts as the pin of a further team.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PinSet {
     elements: BTreeMap<(String, Hash), PinElement>,
@@ -94,11 +94,16 @@ impl PinElement {
         (self.team_pins.len() <= MAX_OBSERVED_TEAM_COUNT).then_some((teams, earlier_teams))
     }
 
-    /// Returns a repetition that supersedes the live ones that no other supersedes.
+    /// Returns a repetition for the next revision. It supersedes the live ones that no other supersedes,
+    /// except for the earliest, whose team and time are listed.
     pub fn create_repetition(&self, request_id: u64) -> Repetition {
-        let superseded = self.iter_repetitions().filter(|(name, it)| !self.is_obsolete(name, *it));
+        let earliest = self.find_earliest_live_record().map(|(_, record)| record);
+        let superseded = self.iter_repetitions().filter(|(name, revision)| {
+            !self.is_obsolete(name, *revision) && self.get_team_record(name) != earliest
+        });
         let superseded = superseded.map(|(name, revision)| (name.clone(), revision));
-        Repetition { request_id, superseded: superseded.take(MAX_SUPERSEDED_COUNT).collect() }
+        let superseded = superseded.take(MAX_SUPERSEDED_COUNT).collect();
+        Repetition { request_id, raises_revision: true, superseded }
     }
 
     /// Iterates over the names and revisions of the repetitions.
@@ -136,9 +141,10 @@ impl PinElement {
     /// Returns whether the first unpin of the live pin that `record` repeats has not observed `record`.
     pub fn has_concurrent_unpin(&self, record: &Record, pin: &Pin) -> bool {
         let (name, min_revision) = match record.decode_repetition() {
-            Some(it) => {
-                (format_repetition_name(&pin.team, it.request_id), pin.revision.saturating_sub(1))
-            }
+            Some(it) => (
+                format_repetition_name(&pin.team, it.request_id),
+                pin.revision.saturating_sub(it.raises_revision.into()),
+            ),
             None => (pin.team.clone(), pin.revision),
         };
         // A later unpin does not name a repetition that it has observed and forgotten.
@@ -162,7 +168,7 @@ impl PinElement {
 
     pub(crate) fn apply_pin(&mut self, record: &Record, pin: Pin) {
         let mut name = pin.team;
-        if let Some(Repetition { request_id, superseded }) = record.decode_repetition() {
+        if let Some(Repetition { request_id, superseded, .. }) = record.decode_repetition() {
             name = format_repetition_name(&name, request_id);
             for (other_name, revision) in superseded {
                 let superseded_revision = self.superseded_revisions.entry(other_name).or_default();

@@ -90,7 +90,11 @@ fn create_repeated_pin(revision: u32, request_id: u64) -> Operation {
     let Operation::Pin(pin) = create_pin(0, 0, revision) else { unreachable!() };
     let other_name = mergemesh_crdt::format_repetition_name(&pin.team, 1 - request_id);
     let superseded = Vec::from_iter(revision.checked_sub(100).map(|it| (other_name, it)));
-    Operation::RepeatPin(pin, mergemesh_crdt::Repetition { request_id, superseded })
+    let raises_revision = revision > 0;
+    Operation::RepeatPin(
+        pin,
+        mergemesh_crdt::Repetition { request_id, raises_revision, superseded },
+    )
 }
 
 fn create_unpin(name: u8, digest: u8, revision: u32) -> Operation {

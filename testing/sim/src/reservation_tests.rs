@@ -192,7 +192,7 @@ fn one_of_a_simultaneous_unpin_and_repeated_pin_succeeds() {
                 team: create_requester().team,
             },
             is_digest_explicit: true,
-            request_id: 0,
+            request_id: None,
             head,
             requester: create_requester(),
             contributions: Default::default(),

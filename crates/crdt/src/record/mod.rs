@@ -143,7 +143,7 @@ pub enum Operation {
     /// A `SetAncestry` whose folded contributions also count as retracted once any ancestor retracts
     /// them. Its details are their weights. It needs wire version 7.
     SetTransitiveAncestry(Ancestry),
-    /// A `Pin` of a live pin, as which [`Record::decode_operation`] returns it.
+    /// A `Pin` that names its request, as which [`Record::decode_operation`] returns it.
     /// An `Unpin` names it separately from its team's other pins. It needs wire version 7.
     RepeatPin(Pin, Repetition),
     /// An `Attributed` for a write that only advances heads. It needs wire version 7.

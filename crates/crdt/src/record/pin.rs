@@ -104,9 +104,11 @@ impl Promotion {
 }
 
 /// Identifies a `RepeatPin` and its predecessors.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repetition {
     pub request_id: u64,
+    /// Whether the pin has the revision after that of a live pin.
+    pub raises_revision: bool,
     /// The names and revisions of repetitions that it has observed. An unpin of this one stands for them too.
     pub superseded: Vec<(String, u32)>,
 }

@@ -177,8 +177,8 @@ pub enum WriteRequest {
         /// The `PinSet::compute_head` that the client observed, which distinguishes the pin of a live
         /// pin from a retry.
         head: Option<Hash>,
-        /// Distinguishes the pins of a live pin that one team makes with the same `head`.
-        request_id: u64,
+        /// Distinguishes one team's concurrent pins from the attempts of one request.
+        request_id: Option<u64>,
         requester: Requester,
         /// The set of the pin's version.
         contributions: ContributionSet,

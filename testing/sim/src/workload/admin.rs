@@ -28,7 +28,7 @@ impl World {
                     contributions: self.workload.pinned_sets[&pin.set_digest].clone(),
                     pin,
                     is_digest_explicit: true,
-                    request_id: 0,
+                    request_id: None,
                     requester: create_requester(ADMIN_TEAM),
                     head: None,
                 })
@@ -91,7 +91,7 @@ impl World {
             requester,
             contributions,
             head: None,
-            request_id: 0,
+            request_id: None,
         })
     }
 

@@ -206,8 +206,8 @@ impl Node {
         let is_digest_explicit = matches!(selector, VersionSelector::Digest(_));
         let version = self.select_written_version(address, parameters.version.clone()).await?;
         let revision = parameters.revision.unwrap_or(0);
-        let request_id = parameters.request_id.as_deref().unwrap_or_default();
-        let request_id = Hash::hash_bytes(request_id.as_bytes()).get_prefix();
+        let request_id = parameters.request_id.as_deref();
+        let request_id = request_id.map(|text| Hash::hash_bytes(text.as_bytes()).get_prefix());
         let create_request = |description: &VersionDescription, version: PinnedVersion| {
             let PinnedVersion { set_digest, model, manifest } = version;
             let (pool_id, team) = (description.pool_id, principal.team.clone());

@@ -69,7 +69,7 @@ mod tests {
             requester: Requester { team: team.clone(), is_admin: false },
             pin: Pin { pool_id, name, set_digest, revision: 0, model, manifest, team },
             is_digest_explicit: true,
-            request_id: 0,
+            request_id: None,
             contributions: contributions.into_iter().collect(),
             head: None,
         };

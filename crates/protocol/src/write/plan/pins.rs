@@ -3,7 +3,9 @@
 //! A request that names the current head is no retry. If it leaves its pin as it is, it stores the next
 //! revision, so that no delayed request for an earlier one takes effect.
 
-use mergemesh_crdt::{Operation, Pin, PinElement, PinSet, Record, format_repetition_name};
+use mergemesh_crdt::{
+    Operation, Pin, PinElement, PinSet, Record, Repetition, format_repetition_name,
+};
 use mergemesh_types::Hash;
 
 use super::{Plan, Planner};
@@ -11,6 +13,13 @@ use crate::write::{
     error::{BlobOwner, PinError, WriteError},
     tuning::MAX_PINS_PER_POOL,
 };
+
+fn create_pin_operation(pin: Pin, repetition: Option<Repetition>) -> Operation {
+    match repetition {
+        Some(repetition) => Operation::RepeatPin(pin, repetition),
+        None => Operation::Pin(pin),
+    }
+}
 
 impl Planner<'_> {
     fn plan_pin_write(&self, pool_id: &Hash) -> Result<(Plan, &PinSet), WriteError> {
@@ -28,11 +37,15 @@ impl Planner<'_> {
         pin: &Pin,
         is_digest_explicit: bool,
         head: Option<Hash>,
-        request_id: u64,
+        request_id: Option<u64>,
     ) -> Result<Plan, WriteError> {
         let (mut plan, pins) = self.plan_pin_write(&pin.pool_id)?;
         let (name, set_digest) = (pin.name.clone(), pin.set_digest);
         let is_head_current = head.map(|head| head == pins.compute_head(&name));
+        let is_finalized = self.records.get_fleet_facts().is_finalized(7);
+        let request_id = request_id.filter(|_| is_finalized);
+        // All attempts of a request must have one name, or one of them would undo an unpin.
+        let identity = request_id.map(|request_id| Repetition { request_id, ..Default::default() });
         let element = pins.get_element(&name, set_digest);
         let open_revision = element.map_or(0, PinElement::get_open_revision);
         let existing = element.filter(|element| element.get_live().is_some());
@@ -53,28 +66,24 @@ impl Planner<'_> {
                 )?;
                 plan.records.push(record.clone());
                 // The later timestamp leaves the first team in the listing.
-                let create_own_record = |revision, is_repetition| {
+                let create_own_record = |revision, repetition| {
                     let unix_ms = self.unix_ms.max(record.get_timestamp_ms().saturating_add(1));
                     let pin = Pin { team: pin.team.clone(), revision, ..other.clone() };
-                    let is_finalized = self.records.get_fleet_facts().is_finalized(7);
-                    let operation = match element.filter(|_| is_repetition && is_finalized) {
-                        Some(element) => {
-                            Operation::RepeatPin(pin, element.create_repetition(request_id))
-                        }
-                        None => Operation::Pin(pin),
-                    };
-                    Record::new(unix_ms, &operation)
+                    Record::new(unix_ms, &create_pin_operation(pin, repetition))
                 };
+                let repetition_id = request_id.unwrap_or_default();
                 if is_head_current == Some(true) {
                     let revision = other.revision.saturating_add(1);
-                    plan.records.push(create_own_record(revision, true));
+                    let repetition = (element.filter(|_| is_finalized))
+                        .map(|element| element.create_repetition(repetition_id));
+                    plan.records.push(create_own_record(revision, repetition));
                     return Ok(Plan { is_duplicate: true, revision, ..plan });
                 }
-                // Only a record of its own protects a team's pin from an unpin that has not observed
-                // it.
-                let names = [format_repetition_name(&pin.team, request_id), pin.team.clone()];
+                // Only a record of its own protects a pin from an unpin that has not observed it.
+                let mut names = vec![format_repetition_name(&pin.team, repetition_id)];
+                names.extend(request_id.is_none().then(|| pin.team.clone()));
                 let own = names.iter().find_map(|name| element?.get_team_record(name)).cloned();
-                let own = own.unwrap_or_else(|| create_own_record(other.revision, false));
+                let own = own.unwrap_or_else(|| create_own_record(other.revision, identity));
                 // A request for a removed revision may be a delayed retry, which no unpin may spare.
                 let removal_revision =
                     names.iter().filter_map(|name| element?.get_removal_revision(name)).max();
@@ -93,7 +102,7 @@ impl Planner<'_> {
             }
             _ if pins.iter_live().count() >= MAX_PINS_PER_POOL => PinError::TooManyPins,
             _ => {
-                plan.records.push(self.create_record(&Operation::Pin(pin.clone())));
+                plan.records.push(self.create_record(&create_pin_operation(pin.clone(), identity)));
                 return Ok(Plan { revision: pin.revision, ..plan });
             }
         };

@@ -43,7 +43,7 @@ fn create_pin(pool_id: Hash) -> WriteRequest {
     WriteRequest::Pin {
         pin,
         is_digest_explicit: true,
-        request_id: 0,
+        request_id: None,
         requester: create_requester(),
         contributions: Default::default(),
         head: None,

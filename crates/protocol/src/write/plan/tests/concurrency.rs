@@ -309,7 +309,7 @@ fn an_unpin_spares_the_concurrent_pin_of_another_team() {
         WriteRequest::Pin {
             pin,
             is_digest_explicit: true,
-            request_id: 0,
+            request_id: None,
             requester,
             contributions,
             head: None,

@@ -27,7 +27,7 @@ fn create_pin_request(promotion: &PromoteRequest, head: Option<Hash>) -> WriteRe
         pin,
         is_digest_explicit: true,
         head,
-        request_id: 0,
+        request_id: None,
         requester,
         contributions,
     }

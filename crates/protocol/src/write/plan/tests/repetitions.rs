@@ -33,7 +33,7 @@ fn create_pin_write(node: &Node, pool_id: Hash, number: u8, team: Option<&str>) 
     let pin =
         Pin { pool_id, name, set_digest, revision, model, manifest: model, team: team.into() };
     let (requester, contributions) = (create_requester(team), Default::default());
-    let request_id = NEXT_REQUEST_ID.replace(NEXT_REQUEST_ID.get() + 1);
+    let request_id = Some(NEXT_REQUEST_ID.replace(NEXT_REQUEST_ID.get() + 1));
     WriteRequest::Pin { pin, is_digest_explicit: true, head, request_id, requester, contributions }
 }
 
@@ -193,6 +193,36 @@ fn an_unpin_after_repetitions_removes_them_and_spares_the_concurrent_pins_of_the
             assert_eq!(count_pins(&healed), expected_count, "{repetition_count}, {other_writes:?}");
             commit_pin_writes(&mut healed, pool_id, &[None]);
             assert_eq!(count_pins(&healed), 0);
+        }
+    }
+}
+
+#[test]
+fn an_unpin_spares_a_concurrent_first_pin_or_repin_of_its_team_but_no_retry() {
+    const PIN: Option<&str> = Some("vision");
+    for earlier_writes in [Vec::new(), vec![PIN, None], [PIN, None].repeat(600)] {
+        let (mut node, pool_id, mut common) = create_finalized_node();
+        common.extend(commit_pin_writes(&mut node, pool_id, &earlier_writes));
+        let count_pins = |node: &Node| get_pool(node, &pool_id).pins.iter_live().count();
+        let [first, duplicate, unobserved] =
+            [(); 3].map(|()| create_pin_write(&node, pool_id, 8, PIN));
+        let (_, pinned) = commit_write(&mut node, first.clone());
+        let (_, mut removed) = commit_write(&mut node, duplicate.clone());
+        removed.extend(commit_pin_writes(&mut node, pool_id, &[None]));
+        // The other side of the partition has the first pin, or lacks it.
+        for received in [&pinned[..], &[]] {
+            for (request, expected_count) in [(&first, 0), (&duplicate, 0), (&unobserved, 1)] {
+                let mut other = create_node(&[&common, received]);
+                other.unix_ms = 5000;
+                let (_, concurrent) = commit_write(&mut other, request.clone());
+                let mut healed = create_node(&[&concurrent, &removed, &pinned, &common]);
+                assert_eq!(count_pins(&healed), expected_count, "{request:?}");
+                let has_concurrent_unpin = (concurrent.iter())
+                    .any(|record| get_pool(&healed, &pool_id).has_concurrent_write(record));
+                assert_eq!(has_concurrent_unpin, expected_count == 1, "{request:?}");
+                commit_pin_writes(&mut healed, pool_id, &[None]);
+                assert_eq!(count_pins(&healed), 0);
+            }
         }
     }
 }
