@@ -8,11 +8,11 @@ Two models that had written none of these changes read them, and ran no Rust tes
 |---|---|---|
 | Model in `waits.rs` | Yes; stricter about descent | Nothing. It now identifies a write by its order, like the fix |
 | `equal_concurrent_writes…` | Yes; it asserts exact outcomes | Only `far` goes on. Add the mirrored case, so that both tie orders of the equal writes are covered |
-| `a_team_writes_no_key_of_an_admin`, with `a_requirement_needs…` | Yes, for the changed rule | No test for: a concurrent write of two teams or of an admin (now a known issue), the key limit, an unfinalized fleet, `KeyChanged` on a qualified key, a team's write after an admin's while it has a qualified key |
+| `a_team_writes_no_key_of_an_admin`, with `a_requirement_needs…` | Yes, for the changed rule | Since added in `plan/tests/annotations.rs`: a concurrent write of two teams or of an admin, the key limit, an unfinalized fleet, `KeyChanged` on a qualified key, a team's write after an admin's while it has a qualified key |
 | `only_the_retry_of_a_cancelled…` | Same assertions, but **weaker** | It calls `confirm_activation` directly, which a request now reaches only after a policy's refusal. Nothing here asserts what the wait of a real unchanged activation awaits. Add `node.activate(1, "a", None)` on a clone |
 | `a_write_waits_for_no_record…` (878fbf16) | Yes | It only adds the grant. The grant has no records, so the arbiter's filter by topic is not tested here |
 | `no_delayed_deletion…` | Yes; stricter (purge, two rounds, exact error) | It now uses a finalized node. The old unfinalized case still has the bug (`is_finalized(7)`), with no expected failure or README row. No duplicate fork, and no lagging entry node |
-| Oracle, qualified keys | **No** | `is_origin` and the durability hash strip any suffix, so a value under the wrong team's suffix, or an overwrite of another team's key, passes. `meets_requirements` reads only the plain key: it misses a promotion past a failing `KEY!TEAM`, which the workload does produce (`draw_team`). `has_conflict` compares stored keys only, so a qualified write that ignores a concurrent change of the plain key passes |
+| Oracle, qualified keys | **No**; [since corrected](bugs/partition-drops-failing-score.md) | `is_origin` and the durability hash strip any suffix, so a value under the wrong team's suffix, or an overwrite of another team's key, passes. `meets_requirements` reads only the plain key: it misses a promotion past a failing `KEY!TEAM`, which the workload does produce (`draw_team`). `has_conflict` compares stored keys only, so a qualified write that ignores a concurrent change of the plain key passes |
 | Oracle, `RepeatCreation` | **Slightly weaker** | `is_origin` accepts any pending creation or fork, of any name, and sets `has_record` on all of them; compare the pool id. It skips `check_guard` (a repetition beside a reported deletion) and the other checks also for `CreatePool`, though only a fork needs that. The sequence is unchecked, and `workload/pools.rs` sends only `head: None`, so no seed exercises the fix |
 | 878fbf16, `chain_tests.rs` | Unchanged at fbdefba3 | 3b7f0e60 reverted it. The journal says that it passes for 1 of 12 seeds; the reverted version (4 seeds, same assertions) was the better test |
 | `staleness_tests.rs`, two tests | Yes | The assertions stay, and `is_caught_up` is added. The first could now pass by the new `synced_nodes.is_empty()` branch of `check_readiness`, if no peer synchronized; its second half guards against that. The retention of files while *no* record is read is no longer covered |

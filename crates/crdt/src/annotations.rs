@@ -1,7 +1,7 @@
 //! The keys and values that are attached to set digests.
 //!
-//! Each key of a version is a register. A write's **sequence** exceeds that of every write of the
-//! version that its client has read, and the highest sequence prevails.
+//! Each key of a version has a register for each team, and one for the admins. A write's **sequence**
+//! exceeds that of every write of the version that its client has read, and the highest sequence prevails.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +19,7 @@ use crate::{
 struct VersionWrites {
     /// The time of the version's earliest write.
     first_time_ms: u64,
-    /// Only those that decide the value of a key, the prevailing one first.
+    /// Only those that decide a register, the prevailing one first.
     records: Box<[Record]>,
 }
 
@@ -29,6 +29,15 @@ pub struct AnnotationSet {
     /// The [`compute_time_key`] of each version's `first_time_ms`, and below it the short id of its
     /// digest. An entry stays if an earlier write arrives, so a reader compares it with `versions`.
     timeline: Uncompared<SortedSet<u64>>,
+}
+
+/// The value of a listed key, and the write that has set it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AnnotationEntry {
+    pub value: String,
+    pub sequence: u64,
+    pub team: String,
+    pub is_admin: bool,
 }
 
 /// Returns one key for each second, in the upper 32 bits. A later time has a lower key.
@@ -43,7 +52,7 @@ fn decode_annotation(record: &Record) -> Option<(&Record, Annotation)> {
     }
 }
 
-pub fn is_admin_annotation(record: &Record) -> bool {
+fn is_admin_annotation(record: &Record) -> bool {
     record.decode_attribution().flatten().is_some_and(|it| it.author.is_admin)
 }
 
@@ -65,11 +74,12 @@ impl VersionWrites {
                 right_record.get_sort_key(),
             ))
         });
-        let mut keys = BTreeSet::new();
+        let mut registers = BTreeSet::new();
         let deciding = writes.into_iter().filter_map(|(record, write)| {
-            let key_count = keys.len();
-            keys.extend(write.values.into_keys());
-            (keys.len() > key_count).then(|| record.clone())
+            let register_count = registers.len();
+            let team = (!is_admin_annotation(record)).then_some(write.team);
+            registers.extend(write.values.into_keys().map(|key| (key, team.clone())));
+            (registers.len() > register_count).then(|| record.clone())
         });
         self.records = deciding.collect();
     }
@@ -98,7 +108,7 @@ impl AnnotationSet {
             .insert(compute_time_key(writes.first_time_ms) | u64::from(get_short_id(&set_digest)));
     }
 
-    /// Iterates over the writes that decide the value of a key, the prevailing one first.
+    /// Iterates over the writes that decide a register, the prevailing one first.
     pub fn iter_writes(
         &self,
         set_digest: &Hash,
@@ -128,24 +138,48 @@ impl AnnotationSet {
         self.iter_writes(set_digest).next().map_or(0, |(_, write)| write.sequence)
     }
 
-    /// Lists the stored keys and the values of `key` that a requirement checks: that of each team, or
-    /// only an admin's.
+    /// Returns each team's latest value of each key, also of teams that have not observed each other.
+    ///
+    /// The team with the latest write of the unqualified key is listed under that, unless an admin's
+    /// value replaces it. Each other team is listed under its qualified key.
+    pub fn get_entries(&self, set_digest: &Hash) -> BTreeMap<String, AnnotationEntry> {
+        let (mut owners, mut registers) = (BTreeMap::new(), BTreeMap::new());
+        for (record, Annotation { sequence, team, values, .. }) in self.iter_writes(set_digest) {
+            let is_admin = is_admin_annotation(record);
+            for (stored_key, value) in values {
+                let key = Annotation::unqualify_key(&stored_key).to_owned();
+                if key == stored_key && !is_admin {
+                    owners.entry(stored_key).or_insert_with(|| team.clone());
+                }
+                let entry = AnnotationEntry { value, sequence, team: team.clone(), is_admin };
+                registers
+                    .entry((is_admin, key, (!is_admin).then(|| team.clone())))
+                    .or_insert(entry);
+            }
+        }
+        let mut entries = BTreeMap::new();
+        // The admins' registers come last, and so replace the owners' entries.
+        for ((is_admin, key, _), entry) in registers {
+            let is_unqualified = is_admin || owners.get(&key) == Some(&entry.team);
+            let key = if is_unqualified { key } else { Annotation::qualify_key(&key, &entry.team) };
+            entries.insert(key, entry);
+        }
+        entries
+    }
+
+    /// Lists the keys and the values of `key` that a requirement checks: that of each team, or only an
+    /// admin's.
     pub fn list_author_values(&self, set_digest: &Hash, key: &str) -> BTreeMap<String, String> {
-        let write = self.iter_writes(set_digest).find(|(_, write)| write.values.contains_key(key));
-        let is_by_admin = write.is_some_and(|(record, _)| is_admin_annotation(record));
-        let mut values = self.get_values(set_digest);
-        values.retain(|other, _| {
+        let entries = self.get_entries(set_digest);
+        let is_by_admin = entries.get(key).is_some_and(|entry| entry.is_admin);
+        let entries = entries.into_iter().filter(|(other, _)| {
             other == key || !is_by_admin && Annotation::unqualify_key(other) == key
         });
-        values
+        entries.map(|(key, entry)| (key, entry.value)).collect()
     }
 
     pub fn get_values(&self, set_digest: &Hash) -> BTreeMap<String, String> {
-        let mut values = BTreeMap::new();
-        for (key, value) in self.iter_writes(set_digest).flat_map(|(_, write)| write.values) {
-            values.entry(key).or_insert(value);
-        }
-        values
+        self.get_entries(set_digest).into_iter().map(|(key, entry)| (key, entry.value)).collect()
     }
 }
 

@@ -23,7 +23,7 @@ mod revocations;
 mod slots;
 mod sorted_set;
 
-pub use annotations::{AnnotationSet, is_admin_annotation};
+pub use annotations::{AnnotationEntry, AnnotationSet};
 pub use archive::{MemoryArchive, RecordArchive, SharedArchive};
 pub use channels::{Channel, ChannelSet};
 pub use fleet::FleetFacts;

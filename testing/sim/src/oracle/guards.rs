@@ -49,7 +49,9 @@ fn check_operation(
             head_id != promotion.observed_head
                 || matches!(request, WriteRequest::Promote(it) if !known.annotations.meets_requirements(it))
         }
-        Operation::Annotate(annotation) => known.annotations.has_conflict(annotation),
+        Operation::Annotate(_) => {
+            matches!(request, WriteRequest::Annotate(it) if known.annotations.has_conflict(it))
+        }
         Operation::SetPolicy(write) => {
             known.get_policies(&pool_id).map(|it| it.compute_head_id()).unwrap_or_default()
                 != write.observed_head

@@ -16,7 +16,7 @@ use super::{
     guards::ReplicaRecords,
     ledger::{
         Ledger, PinTag, Tag,
-        annotations::{derive_annotation, hash_annotation},
+        annotations::{derive_annotation, hash_annotation, strip_team_suffixes},
         hash_fleet_fact, hash_tokens,
     },
     slot_writes::is_batch_origin,
@@ -128,7 +128,7 @@ fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
                 && push.revision.is_none_or(|revision| revision == add.revision)
         }
         (WriteRequest::Annotate(request), Operation::Annotate(annotation)) => {
-            derive_annotation(request) == annotation.unqualify_keys()
+            derive_annotation(request) == strip_team_suffixes(annotation)
         }
         (_, Operation::WriteSlots(part)) => is_batch_origin(request, part),
         (WriteRequest::SlotPush(push), Operation::Keep(keep)) => {
@@ -433,6 +433,11 @@ impl World {
                 (_, Operation::WriteSlots(part)) => oracle.check_batch(ledger, request, part),
                 (WriteRequest::Promote(request), Operation::Promote(promotion)) => {
                     oracle.check_promotion(ledger, request, promotion)
+                }
+                (WriteRequest::Annotate(request), Operation::Annotate(annotation))
+                    if !ledger.annotations.has_expected_keys(request, annotation) =>
+                {
+                    Err((Check::TeamRights, "it must qualify exactly the keys of other teams"))
                 }
                 _ => oracle.rights.check_operation(ledger, request, operation),
             }

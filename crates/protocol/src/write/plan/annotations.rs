@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::{Annotation, AnnotationSet, Operation, is_admin_annotation};
+use mergemesh_crdt::{Annotation, AnnotationEntry, AnnotationSet, Operation};
 
 use super::{Plan, Planner, pools::limit_record_size};
 use crate::write::{
     error::{AnnotationError, PoolError, WriteError},
     policy::{Action, ActionKind},
-    request::{AnnotateRequest, Requester},
+    request::AnnotateRequest,
     tuning::MAX_KEYS_PER_VERSION,
 };
 
@@ -22,25 +22,24 @@ fn qualify_values(
     request: &AnnotateRequest,
     observed_sequence: u64,
 ) -> Result<BTreeMap<String, String>, AnnotationError> {
-    let (Requester { team, is_admin }, mut values) = (&request.requester, request.values.clone());
-    let mut keys = BTreeSet::new();
-    for (record, write) in annotations.iter_writes(&request.set_digest) {
-        for (key, value) in write.values.into_iter().filter(|(key, _)| keys.insert(key.clone())) {
-            let request_key = Annotation::unqualify_key(&key);
-            let Some(own_value) = request.values.get(request_key) else { continue };
-            let is_qualified = request_key != key;
-            if is_qualified && write.team != *team && !is_admin {
-                continue;
-            } else if *own_value != value && write.sequence > observed_sequence {
-                return Err(AnnotationError::KeyChanged { key, value, observed_sequence });
-            } else if is_qualified || *is_admin {
-                continue;
-            } else if is_admin_annotation(record) {
-                return Err(AnnotationError::AdminKey { key, value, team: write.team });
-            } else if write.team != *team {
-                values.remove(&key);
-                values.insert(Annotation::qualify_key(&key, team), own_value.clone());
-            }
+    let (requester, mut values) = (&request.requester, request.values.clone());
+    let entries = annotations.get_entries(&request.set_digest);
+    let mut keys = BTreeSet::from_iter(entries.keys().cloned());
+    for (key, AnnotationEntry { value, sequence, team, is_admin }) in entries {
+        let request_key = Annotation::unqualify_key(&key);
+        let Some(own_value) = request.values.get(request_key) else { continue };
+        let is_qualified = request_key != key;
+        if is_qualified && team != requester.team && !requester.is_admin {
+            continue;
+        } else if *own_value != value && sequence > observed_sequence {
+            return Err(AnnotationError::KeyChanged { key, value, observed_sequence });
+        } else if is_qualified || requester.is_admin {
+            continue;
+        } else if is_admin {
+            return Err(AnnotationError::AdminKey { key, value, team });
+        } else if team != requester.team {
+            values.remove(&key);
+            values.insert(Annotation::qualify_key(&key, &requester.team), own_value.clone());
         }
     }
     // Concurrent writes can exceed the limit together, so only a set of keys that grows is limited.

@@ -7,6 +7,7 @@ use crate::{
     wire::Topic,
     write::{
         AnnotateRequest, AnnotationError, PolicyError, PoolError, attribution::attribute_records,
+        tuning::MAX_KEYS_PER_VERSION,
     },
 };
 
@@ -157,4 +158,137 @@ fn a_requirement_needs_the_score_of_each_team_or_that_of_an_admin() {
             "{pair}"
         );
     }
+}
+
+const RESEARCH: (&str, bool) = ("research", false);
+const EVALUATION: (&str, bool) = ("evaluation", false);
+const ADMIN: (&str, bool) = ("operators", true);
+
+/// Returns a node whose fleet is finalized at `wire_version`, and the id of its pool.
+fn create_node_with_pool(wire_version: u32) -> (Node, Hash) {
+    let fact = mergemesh_crdt::FleetFact::Finalized { wire_version };
+    let mut node = create_node(&[&[Record::new(1, &fact.into_operation())]]);
+    let (pool_id, _) = create_pool(&mut node, 0);
+    (node, pool_id)
+}
+
+fn get_annotations<'a>(node: &'a Node, pool_id: &Hash) -> &'a mergemesh_crdt::AnnotationSet {
+    &node.records.get_pools().get_pool(pool_id).unwrap().annotations
+}
+
+/// Returns the values of `accuracy` of version 2, and whether they meet `accuracy>=0.9`.
+fn read_scores(node: &Node, pool_id: Hash) -> (String, bool) {
+    let values = get_annotations(node, &pool_id).get_values(&Hash([2; 32]));
+    let pairs = values
+        .iter()
+        .filter_map(|(key, value)| Some(format!("{}={value}", key.strip_prefix("accuracy")?)));
+    let mut promotion = create_promotion(node, pool_id, 2, "research");
+    promotion.requirements = vec!["accuracy>=0.9".parse().unwrap()];
+    let is_met = node.plan_write(&WriteRequest::Promote(promotion.into())).is_ok();
+    (Vec::from_iter(pairs).join(" "), is_met)
+}
+
+/// Gives the annotations of version 2 that `source` has to `node`.
+fn copy_annotations(source: &Node, node: &mut Node, pool_id: Hash) {
+    let writes = get_annotations(source, &pool_id).iter_writes(&Hash([2; 32]));
+    node.records.restore_records(&Vec::from_iter(writes.map(|(record, _)| record.clone())));
+}
+
+/// Returns both sides after the heal of a partition, in which `research` has written a passing score
+/// with a higher sequence than the failing score of `author`.
+fn create_healed_sides(wire_version: u32, author: (&str, bool)) -> ([Node; 2], Hash) {
+    let [(mut left, pool_id), (mut right, _)] = [wire_version; 2].map(create_node_with_pool);
+    annotate_version(&mut left, pool_id, RESEARCH, "loss=1").unwrap();
+    annotate_version(&mut left, pool_id, RESEARCH, "accuracy=0.99").unwrap();
+    annotate_version(&mut right, pool_id, author, "accuracy=0.2").unwrap();
+    copy_annotations(&right, &mut left, pool_id);
+    copy_annotations(&left, &mut right, pool_id);
+    assert_eq!(get_annotations(&left, &pool_id), get_annotations(&right, &pool_id));
+    ([left, right], pool_id)
+}
+
+#[test]
+fn a_concurrent_score_hides_none_of_another_team_or_of_an_admin() {
+    for wire_version in [6, 7] {
+        for (author, expected_scores) in
+            [(EVALUATION, "=0.99 !evaluation=0.2"), (ADMIN, "=0.2"), (("research", true), "=0.2")]
+        {
+            let (nodes, pool_id) = create_healed_sides(wire_version, author);
+            for mut node in nodes {
+                assert_eq!(read_scores(&node, pool_id), (expected_scores.to_owned(), false));
+                let result = annotate_version(&mut node, pool_id, RESEARCH, "accuracy=0.99");
+                assert_eq!(result.is_ok(), author == EVALUATION);
+                assert_eq!(read_scores(&node, pool_id), (expected_scores.to_owned(), false));
+            }
+        }
+    }
+}
+
+#[test]
+fn each_team_replaces_its_own_score_after_a_partition() {
+    let ([mut node, _], pool_id) = create_healed_sides(7, EVALUATION);
+    for (author, pair, expected_scores, is_met) in [
+        (EVALUATION, "accuracy=0.95", "=0.99 !evaluation=0.95", true),
+        (RESEARCH, "accuracy=0.1", "=0.1 !evaluation=0.95", false),
+        (ADMIN, "accuracy=0.91", "=0.91 !evaluation=0.95", true),
+    ] {
+        annotate_version(&mut node, pool_id, author, pair).unwrap();
+        assert_eq!(read_scores(&node, pool_id), (expected_scores.to_owned(), is_met));
+    }
+}
+
+#[test]
+fn a_team_has_one_score_after_writes_with_and_without_its_qualified_key() {
+    let [(mut left, pool_id), (mut right, _)] = [7; 2].map(create_node_with_pool);
+    annotate_version(&mut left, pool_id, RESEARCH, "accuracy=0.99").unwrap();
+    for pair in ["accuracy=0.5", "accuracy=0.2"] {
+        annotate_version(&mut left, pool_id, EVALUATION, pair).unwrap();
+    }
+    for pair in ["loss=1", "accuracy=0.95"] {
+        annotate_version(&mut right, pool_id, EVALUATION, pair).unwrap();
+    }
+    copy_annotations(&right, &mut left, pool_id);
+    assert_eq!(read_scores(&left, pool_id), ("=0.2 !research=0.99".to_owned(), false));
+    annotate_version(&mut left, pool_id, EVALUATION, "accuracy=0.91").unwrap();
+    assert_eq!(read_scores(&left, pool_id), ("=0.91 !research=0.99".to_owned(), true));
+}
+
+#[test]
+fn a_qualified_key_has_the_guards_of_its_unqualified_key() {
+    let (mut node, pool_id) = create_node_with_pool(7);
+    let get_changed_key = |node: &Node, sequence| match node.plan_write(&create_annotation(
+        pool_id,
+        2,
+        sequence,
+        "accuracy=0.7",
+    )) {
+        Err(WriteError::Annotation(AnnotationError::KeyChanged { key, .. })) => Some(key),
+        result => result.map(|_| None).unwrap(),
+    };
+    annotate_version(&mut node, pool_id, RESEARCH, "accuracy=0.99").unwrap();
+    assert_eq!(get_changed_key(&node, 0).as_deref(), Some("accuracy"));
+    annotate_version(&mut node, pool_id, EVALUATION, "accuracy=0.2").unwrap();
+    assert_eq!(get_changed_key(&node, 1).as_deref(), Some("accuracy!evaluation"));
+    annotate_version(&mut node, pool_id, ("review", false), "accuracy=0.3").unwrap();
+    assert_eq!(get_changed_key(&node, 2), None);
+
+    annotate_version(&mut node, pool_id, ADMIN, "accuracy=0.5").unwrap();
+    let error = annotate_version(&mut node, pool_id, EVALUATION, "accuracy=0.99").err();
+    assert!(matches!(error, Some(WriteError::Annotation(AnnotationError::AdminKey { .. }))));
+}
+
+#[test]
+fn the_key_limit_counts_no_qualified_key() {
+    let (mut node, pool_id) = create_node_with_pool(7);
+    let mut request = create_annotation(pool_id, 2, 0, "accuracy=0.99");
+    if let WriteRequest::Annotate(request) = &mut request {
+        let keys = (2..MAX_KEYS_PER_VERSION).map(|index| format!("key{index}"));
+        request.values.extend(keys.map(|key| (key, "1".to_owned())));
+    }
+    commit_write(&mut node, request);
+    for pair in ["accuracy=0.2", "loss=1", "key2=2"] {
+        annotate_version(&mut node, pool_id, RESEARCH, pair).unwrap();
+    }
+    let error = AnnotationError::TooManyKeys { key_count: MAX_KEYS_PER_VERSION + 1 };
+    assert_eq!(annotate_version(&mut node, pool_id, RESEARCH, "f1=1").err(), Some(error.into()));
 }
