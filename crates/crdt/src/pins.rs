@@ -106,6 +106,12 @@ impl PinElement {
         Repetition { request_id, raises_revision: true, superseded }
     }
 
+    /// Iterates over the records of the live repetitions that no other supersedes.
+    pub fn iter_current_repetitions(&self) -> impl Iterator<Item = &Record> {
+        let current = self.iter_repetitions().filter(|(name, it)| !self.is_obsolete(name, *it));
+        current.filter_map(|(name, _)| self.get_team_record(name))
+    }
+
     /// Iterates over the names and revisions of the repetitions.
     fn iter_repetitions(&self) -> impl Iterator<Item = (&String, u32)> {
         let repetitions = self.team_pins.iter().filter(|(name, _)| is_repetition_name(name));

@@ -58,7 +58,8 @@ fn list_deciding_records<'a>(
         Topic::VersionName(name) => {
             let pins = pool.pins.iter_named(name).flat_map(|element| {
                 let unpin = element.unpin.iter().map(|(_, record)| record);
-                element.pin.iter().map(|(record, _)| record).chain(unpin)
+                let pin = element.pin.iter().map(|(record, _)| record);
+                pin.chain(element.iter_current_repetitions()).chain(unpin)
             });
             let head = pool.channels.get_channel(name).map(|channel| &channel.get_head().0);
             pins.chain(head).collect()

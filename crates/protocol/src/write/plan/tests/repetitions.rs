@@ -228,6 +228,20 @@ fn an_unpin_spares_a_concurrent_first_pin_or_repin_of_its_team_but_no_retry() {
 }
 
 #[test]
+fn a_replica_reports_a_simultaneous_pin_that_the_entry_node_of_an_unpin_lacks() {
+    let (mut replica, pool_id, mut records) = create_finalized_node();
+    let [first, second] = [(); 2].map(|()| create_pin_write(&replica, pool_id, 8, Some("vision")));
+    records.extend(commit_write(&mut replica, first).1);
+    commit_write(&mut replica, second);
+    let mut node = create_node(&[&records]);
+    let unpin = create_pin_write(&node, pool_id, 8, None);
+    let guard = node.plan_write(&unpin).unwrap().guard;
+    node.records.restore_records(&guard.list_unobserved_records(&replica.records));
+    replica.records.restore_records(&commit_write(&mut node, unpin).1);
+    assert_eq!(get_pool(&replica, &pool_id).pins.iter_live().count(), 0);
+}
+
+#[test]
 fn repetitions_keep_the_first_team_and_time_of_a_pin() {
     let (mut node, pool_id, _) = create_finalized_node();
     for team in ["vision", "speech"].repeat(100) {
