@@ -26,7 +26,7 @@ Missed bounds of time and memory are in [the benchmarks](../docs/benchmarks.md).
 | backup_restore_loses_later_writes | A restore lacks later pushes and retractions | No fix: after the loss of every disk, nothing has them. The missing history is [design](../docs/reference/backups.md#content) |
 | concurrent_backups_not_excluded | Two runs of `backup create` delete each other's objects | [Fixed](bugs/overlapping-backups-delete-objects.md): `crates/cli/tests/system/backup/overlap.rs`. One generation for each location is [design](../docs/reference/backups.md#backup-create) |
 | single_region_acknowledgement | A write is acknowledged in one region | [Design](../docs/internals/distribution.md#the-second-region): a cut-off region accepts writes, and cannot tell a slow link from a partition. The response names the regions |
-| single_region_metric_under_reports | The count omits payloads during an upgrade, and ignores a region's loss | Fixed for upgrades, since [wire 5 is deleted](formats-of-wire-7.md). Open for a loss: `single_region_metric_ignores_lost_region` |
+| single_region_metric_under_reports | The count omits payloads during an upgrade, and ignores a region's loss | Fixed for upgrades, since [wire 5 is deleted](formats-of-wire-7.md). Fixed once a lost region is replaced. Open while it is down: `single_region_metric_ignores_lost_region` |
 | handover_gives_up_after_26_s | A stopping node exits with the only copy | [Design](../docs/internals/distribution.md#handover): a supervisor kills it soon afterwards. The copy stays on its disk, and [the procedure](../docs/operations/replace-nodes.md#replace-a-node) checks the log |
 | refused_upload_evicts | A push that is refused evicts retained payloads | [Fixed](bugs/refused-upload-evicts.md): `refused_upload_evicts`. Open, without a test, for [a merge during such an upload](eviction-and-holds.md#limits) |
 | version_manifest_lost | An unpinned version's manifest expires, or is lost with its node | [Design](../docs/reference/versions.md#pulling-by-digest): a version is no acknowledged write, and a pin makes it durable |
@@ -137,6 +137,6 @@ These gaps were examined for a small fix, and none was kept.
 
 | Gap | Why not |
 |---|---|
-| The count of one region | A confirmation names no node, so nothing says which ones a loss voids. Asking again whenever a remote member is marked down would fire the alert for all data in every partition |
+| The count of one region | A destroyed region looks like a partition. Asking again whenever the remote members are marked down would fire the alert for all data in every partition |
 | A base that was trained further | It has no ancestor, so only the sample applies, and a large update hides the reverted delta. Requiring `--parent` for every marked base would refuse ordinary state dicts |
 | Constant tied tensors | [Grouping all equal constants](bugs/constant-tied-tensor-diverges.md) changes the digests of ordinary bases, so it needs a new merge spec |

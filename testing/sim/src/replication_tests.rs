@@ -254,6 +254,32 @@ fn an_isolated_region_counts_its_new_writes_also_after_a_restart() {
 }
 
 #[test]
+fn a_payload_counts_again_until_the_replacements_of_the_other_region_have_it() {
+    let scenario =
+        Scenario { region_count: 2, link_rates: 2e6..3e6, ..Scenario::create_scale_test(0, 6) };
+    let mut world = World::new(scenario, None);
+    world.start_joined_fleet().unwrap();
+    let pool_id = world.create_pool_everywhere("pool").unwrap();
+    let (nodes, remote_nodes): (Vec<_>, Vec<_>) =
+        world.list_nodes().partition(|node| world.network.get_region(*node) == 0);
+    let payload_hash = world.push_through_node(nodes[0], pool_id, 150_000_000);
+    world.run_for(Duration::from_secs(400)).unwrap();
+    assert_eq!(world.list_durable_holders(payload_hash).len(), 6);
+    assert_eq!(world.list_single_region_counts(&nodes), [(0, 0); 3]);
+
+    remote_nodes.iter().for_each(|node| world.wipe_disk(*node, Duration::from_secs(1)));
+    world.run_for(Duration::from_secs(30)).unwrap();
+    world.partition_regions(2, Duration::from_secs(60));
+    world.run_for(Duration::from_secs(50)).unwrap();
+    assert_eq!(world.list_durable_holders(payload_hash), nodes);
+    let counts = world.list_single_region_counts(&nodes);
+    assert!(counts.iter().all(|(_, count)| *count == 1), "{counts:?}");
+
+    world.run_for(Duration::from_secs(400)).unwrap();
+    assert_eq!(world.list_single_region_counts(&nodes), [(0, 0); 3]);
+}
+
+#[test]
 fn a_fleet_with_one_region_counts_nothing() {
     let (mut world, pool_id) = start_fleet(0, 4, 1);
     world.push_through_node(0, pool_id, 1_000_000);

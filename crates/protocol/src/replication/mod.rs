@@ -264,14 +264,14 @@ impl Replication {
     ) -> Option<MemberFilter> {
         if context.now >= self.next_region_check && !view.peers.get_identity().is_ephemeral() {
             self.next_region_check = context.now + REGION_CHECK_INTERVAL;
-            let has_remote_member = (view.peers.get_membership().iter_persistent_entries())
-                .any(|member| member.identity.region != view.peers.get_identity().region);
-            if has_remote_member {
-                let gaps =
-                    self.region_gaps.get_or_insert_with(|| RegionGaps::new(context.now, view));
-                gaps.ask_peer(context, view);
-            } else {
-                self.region_gaps = None;
+            let remote_ids: BTreeSet<_> = (view.peers.get_membership().iter_persistent_entries())
+                .filter(|member| member.identity.region != view.peers.get_identity().region)
+                .map(|member| member.identity.node_id)
+                .collect();
+            self.region_gaps.take_if(|gaps| gaps.is_outdated(&remote_ids));
+            if !remote_ids.is_empty() {
+                let create_gaps = || RegionGaps::new(context.now, view, remote_ids);
+                self.region_gaps.get_or_insert_with(create_gaps).ask_peer(context, view);
             }
         }
         self.handover.as_mut()?.handle_tick(context, view)

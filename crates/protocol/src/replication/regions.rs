@@ -4,7 +4,7 @@
 //! a node that restarts during a partition still learns which items are at risk.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     time::Duration,
 };
 
@@ -38,12 +38,20 @@ pub(super) struct RegionGaps {
     blob_times: BTreeMap<PayloadId, Duration>,
     /// The requests since the last answer that has confirmed an item.
     attempt_count: u32,
+    /// The node ids of the other regions' members at the creation.
+    remote_ids: BTreeSet<Hash>,
 }
 
 impl RegionGaps {
-    pub fn new(now: Duration, view: ReplicationView) -> Self {
+    pub fn new(now: Duration, view: ReplicationView, remote_ids: BTreeSet<Hash>) -> Self {
         let blob_times = view.blobs.iter_payload_ids().map(|id| (id, now)).collect();
-        Self { blob_times, ..Self::default() }
+        Self { blob_times, remote_ids, ..Self::default() }
+    }
+
+    /// Returns whether each initial member of the other regions has been replaced or removed, so that
+    /// every disk that has confirmed an item may be lost.
+    pub fn is_outdated(&self, remote_ids: &BTreeSet<Hash>) -> bool {
+        self.remote_ids.is_disjoint(remote_ids)
     }
 
     pub fn add_blob(&mut self, now: Duration, payload_id: PayloadId) {
