@@ -129,3 +129,16 @@ fn a_duplicate_stores_no_write_until_the_fleet_is_finalized() {
     assert!(plan.unwrap().is_duplicate);
     assert_eq!(node.get_set().get_contribution_head(&id), head);
 }
+
+/// An open bug of upgrades, since the previous release has no repetitions.
+#[test]
+#[should_panic(expected = "the delayed removal has undone a later write")]
+fn a_delayed_removal_undoes_no_duplicate_before_the_finalization() {
+    assert_removal_order_is_irrelevant(create_run_push(1).target, |node| {
+        let plan = node.write(|it| {
+            let planner = SlotPlanner { has_rollback_slot: false, ..it };
+            planner.plan_activation(get_id(1), None, &create_requester("a"), SlotGuard::default())
+        });
+        plan.unwrap();
+    });
+}
