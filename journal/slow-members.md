@@ -66,6 +66,6 @@ The two rules after it are for real nodes, on which a resumed member started a s
 
 ## What remains
 
-- With 14 writes (seeds 0 to 2), the others' summed maxima were 1.26 to 1.33 times those without a fault, and one seed's up to 1.6 times. The aim is 1.2. One `should_panic` test has all four cases below, since three of them came within the bound when unrelated changes reordered the random draws. At seed 0, the others' maximum of 9.1 s becomes 14.7 s with two slow processors, 14.9 s with a slow link and 12.9 s with two paused members. These three, and the paused members at seed 1, are expected failures with that bound in `testing/sim/tests/sharing.rs`. `8f412cc9` had dropped seed 0 after it failed, which an independent reading of the tests found. The one such push that I traced was in a burst of large payloads.
+- With 14 writes (seeds 0 to 2), the others' summed maxima were 1.26 to 1.33 times those without a fault, and one seed's up to 1.6 times. The aim is 1.2. `testing/sim/tests/sharing.rs` has one test for each of four cases, and every case must stay below 1.7. At seed 0, the others' maximum of 11.0 s becomes 15.5 s with two slow processors, which is an expected failure, 8.3 s with a slow link and 12.4 s with two paused members. At seed 1, paused members turn 11.3 s into 11.9 s. The last three came within the bound when unrelated changes reordered the random draws, so they are not fixed, and may leave it again. `8f412cc9` had dropped seed 0 after it failed, which an independent reading of the tests found. The one such push that I traced was in a burst of large payloads.
 - With two processors at a twentieth, the slowest retraction on the others took 4.1 s. A simulated cancellation takes up to a fifth of a local merge, which may be the cause.
 - A member at a twentieth needs 8 s to apply one patch in the simulation, and verifies few payloads meanwhile.

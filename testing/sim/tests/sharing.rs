@@ -177,18 +177,25 @@ fn a_link_that_is_not_yet_known_to_be_slow_delays_no_other_node() {
 /// Bounds a push on a faulty node. A pause takes 20 s, and a local merge 13 s at the full rate.
 const MAX_FAULTY_TIME: Duration = Duration::from_secs(33);
 
+/// The bound of the factor by which a fault slows the slowest push of the other nodes.
+const MAX_DELAY_FACTOR: f64 = 1.2;
+/// A looser bound, which also an expected failure must keep.
+const MAX_KNOWN_DELAY_FACTOR: f64 = 1.7;
+
 /// Returns the run with `fault_arguments`, and both runs as text if those make the other nodes' slowest
-/// push over 1.2 times as slow.
+/// push [`MAX_DELAY_FACTOR`] times as slow.
 fn measure_delay(load_arguments: &str, fault_arguments: &str) -> (TrainingReport, Option<String>) {
     let measure = |arguments: &str| measure_training(&parse_training(arguments), None).unwrap();
     let arguments = format!("{load_arguments} {fault_arguments}");
     let (normal, faulty) = rayon::join(|| measure(load_arguments), || measure(&arguments));
     assert!(faulty.max_retraction_time < Duration::from_secs(4), "{faulty}");
     assert!(faulty.faulty_times.last() < Some(&MAX_FAULTY_TIME), "{faulty}");
-    let max_time = normal.group.fleet_times.last().unwrap().mul_f64(1.2);
-    let is_delayed = faulty.group.fleet_times.last() >= Some(&max_time);
-    let description = is_delayed.then(|| format!("{arguments}: {normal}\n{faulty}"));
-    (faulty, description)
+    let [normal_time, faulty_time] =
+        [&normal, &faulty].map(|it| *it.group.fleet_times.last().unwrap());
+    let factor = faulty_time.div_duration_f64(normal_time);
+    let description = format!("{arguments}: {normal}\n{faulty}");
+    assert!(factor < MAX_KNOWN_DELAY_FACTOR, "the factor is {factor}, with {description}");
+    (faulty, (factor >= MAX_DELAY_FACTOR).then_some(description))
 }
 
 #[test]
@@ -220,13 +227,30 @@ fn slow_paused_or_lagging_members_merge_nothing_alone_and_delay_no_retraction() 
     });
 }
 
-/// An expected failure, which `journal/slow-members.md` describes. Which of the cases exceed the bound
-/// changes with the order of the random draws.
+fn assert_others_are_not_delayed(seed: u64, fault_arguments: &str) {
+    if let (_, Some(delay)) = measure_delay(&format_episode_load(seed), fault_arguments) {
+        panic!("the others are delayed: {delay}");
+    }
+}
+
+/// An expected failure, which `journal/slow-members.md` describes.
 #[test]
 #[should_panic(expected = "the others are delayed")]
-fn slow_paused_or_lagging_members_delay_no_other_member() {
-    let cases = [(0, SLOW_PROCESSORS), (0, SLOW_LINK), (0, PAUSED_MEMBERS), (1, PAUSED_MEMBERS)];
-    let find_delay = |(seed, fault)| measure_delay(&format_episode_load(seed), fault).1;
-    let delays: Vec<_> = cases.into_par_iter().filter_map(find_delay).collect();
-    assert!(delays.is_empty(), "the others are delayed: {}", delays.join("\n"));
+fn slow_processors_delay_no_other_member() {
+    assert_others_are_not_delayed(0, SLOW_PROCESSORS);
+}
+
+#[test]
+fn a_slow_link_delays_no_other_member() {
+    assert_others_are_not_delayed(0, SLOW_LINK);
+}
+
+#[test]
+fn paused_members_delay_no_other_member() {
+    assert_others_are_not_delayed(0, PAUSED_MEMBERS);
+}
+
+#[test]
+fn paused_members_delay_no_other_member_amid_retractions() {
+    assert_others_are_not_delayed(1, PAUSED_MEMBERS);
 }
