@@ -602,12 +602,18 @@ fn a_dense_link_takes_at_most_half_of_the_free_space_and_is_rebased_after_a_dela
 
 #[test]
 fn the_rebase_of_a_long_chain_pauses_during_a_transfer_until_a_write_lacks_space() {
-    let mut fleet = Fleet::start(0);
+    (0..4).into_par_iter().for_each(assert_rebase_pauses);
+}
+
+fn assert_rebase_pauses(seed: u64) {
+    let mut fleet = Fleet::start(seed);
     fleet.select_checkpoints(PAYLOAD_SIZE);
-    fleet.world.faults.edit_condition(5).disk_delay = Duration::from_secs(1);
     let is_paused =
         |fleet: &Fleet| fleet.world.hosts[5].process.as_ref().unwrap().core.should_pause_rebase();
     (0..9).for_each(|_| fleet.replace_slot());
+    // A node that lacks links gets the rebased file from a peer, and has nothing to rebase.
+    fleet.wait_for_convergence();
+    fleet.world.faults.edit_condition(5).disk_delay = Duration::from_secs(1);
     let deadline = fleet.world.now + TIMEOUT;
     // Another pool keeps the node busy.
     let pool_id = fleet.world.create_pool_everywhere("other").unwrap();

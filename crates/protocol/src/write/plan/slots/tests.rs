@@ -669,6 +669,9 @@ fn only_the_retry_of_a_cancelled_selection_awaits_it() {
     let write_id = node.push(push.clone()).unwrap().slots.write_id;
     let repetition = node.write(|it| it.confirm_activation(get_id(1))).unwrap().slots;
     assert_eq!((repetition.write_id, repetition.is_foreign_batch), (write_id, true));
+    let activation = node.clone().activate(1, "a", None).unwrap();
+    assert!(activation.is_duplicate);
+    assert_eq!((activation.slots.write_id, activation.slots.is_foreign_batch), (write_id, true));
     node.store_records(&deactivation.records);
     assert_eq!(node.deactivate(1, "admin").unwrap().slots.write_id, None);
     let retry = node.push(push).unwrap().slots;
