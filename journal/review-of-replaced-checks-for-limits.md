@@ -27,3 +27,23 @@ Another independent model-run review read these checks at `8253c558`. It wrote n
 | The oracle's omissions for late retractions | Not as strict, as the design requires | They cover only queued retractions, after 1 s. `has_unstored_removal` still excuses every withdrawal after 1.75 s, so only the directed tests would notice a revert of the fix. `apply_late_retractions` accepts an omission without its batch, which the product rejects and one unit test covers |
 | `lag_tests.rs`, two regions | Another claim | The limit of 20 counts only admitted pushes, of which there are about 14 at once, so it can hardly fail. It replaces an expected failure. It lacks a lag in seconds, the regions of the acknowledgements, a real push of another team, a small push after two large ones, and a stalled replica. `assert_nodes_advance` became stricter |
 | `a_node_that_skips_links_…` | Accepted, though weaker on one point | At 3e43869e seed 0 had to pass step 200. Now one seed may end at 141 if the mean of three is over 200. Otherwise it is stricter: 3 seeds, and a mean and a maximum over all 300 pushes |
+
+### Corrections
+
+Each stricter rule has a test of both outcomes. None has exposed a bug of the product.
+
+| Check | Corrected | Not corrected |
+|---|---|---|
+| `oracle/outpacing.rs` | The 16.75 s need the retraction's batches, and a job that lacks the contribution or is cancelled. A withdrawal is excused only for a job that is invalidated after both timeouts. Without faults, an outpaced node must have sent or received a pause, and a retraction is answered within 30 s | After a fault, nothing requires a pause or bounds its delay |
+| The omissions for late retractions | A retraction that a merge can reflect excuses no withdrawal for 15 s plus two merges, also on a slow disk. An omission needs the retraction's batches | A slow disk still excuses a withdrawal while a stored retraction is unpublished |
+
+The rows of `a_disk_that_hangs_…`, `the_wait_of_a_shared_merge_…`, the three fault scenarios and `lag_tests.rs` were not part of these corrections.
+
+## Outpaced nodes in `testing/sim/tests/seeds.rs`
+
+A model that had written neither change compared these tests with 3e43869e, and ran them.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `a_node_that_retractions_outpace…` | As strict for an outpaced node, with a narrower workload | Its seeds and its assertion are unchanged. Pauses had removed every withdrawal, so the scenario had to change. But all retractions now enter through node 0, which also merges 100 times as fast, and no test ran the former scenario. `paused_retractions_through_every_node_keep_every_promise` runs it again, for 4 of its 12 seeds |
+| `the_oracle_reports_missing_and_needless_withdrawals` | Weaker in one of five cases | Four cases differ only by that scenario. The case of a slow disk became one of a disk that refuses records, which reaches only the timeout of 2.5 s for refusals. So no test showed that the oracle reports a version that a late retraction has not withdrawn. `only_a_job_that_can_reflect_an_unstored_retraction_extends_its_timeout` now does |

@@ -1,6 +1,6 @@
 # Review of replaced checks for reservations, seeds and memory
 
-Two models that had written none of these changes read them, and ran no Rust test. What they call weaker or missing is not corrected yet.
+Two models that had written none of these changes read them, and ran no Rust test. [The last section](#corrections) says what has been corrected since.
 
 ## Reservations, read errors and the oracle
 
@@ -34,3 +34,20 @@ Two models that had written none of these changes read them, and ran no Rust tes
 | `a_past_promotion_costs_little_memory`, `a_start_applies_few_promotions` | **Stricter.** `should_panic` is removed, and the bounds are the same |
 | `run_catch_up` in crates/protocol/src/core/tests.rs | **As strict.** A helper gets a parameter, with default records |
 | 9935fc67 | Its file list has no test file, and I saw no changed test in its diff |
+
+## Corrections
+
+Each stricter rule of the oracle has a test of both outcomes. None has exposed a bug of the product.
+
+| Check | Corrected | Not corrected |
+|---|---|---|
+| `observe_failed_repair` | It needs one stripe whose suppliers were all unreachable, at some time since the job's start. One wait discounts at most a merge or 2 s, plus 2 s. Seed 942000613 still passes: 10 of its 15 failed jobs meet this rule, instead of 14, and the others waited under 0.6 s | Message loss since the job's start makes every supplier unreachable |
+| `check_keep` | The contribution is not retracted. One that is not live is a cancelled winner, and the requester is an admin unless the restriction is lifted | |
+| `RepeatCreation` | The request names the record's pool. The pool exists and the sequence is new, also by the records that the node or a replica has only received. A creation has all other checks | The workload's deletions still name no head, so only unit tests exercise that refusal |
+| `BoundedLinks` | The extra limit applies only to accepted remote links. The region counts as at least the nodes that have been reachable for 20 s | |
+| `sharing.rs` | Four tests, of which that of slow processors is an expected failure. Each must stay below a factor of 1.7 | A change of the random draws may move a case across the bound of 1.2 |
+| `only_the_retry_of_a_cancelled…` | It also asserts what a real unchanged activation awaits | |
+| `chain_tests.rs` | The version of 878fbf16, with 4 seeds, is restored | |
+| `mtu_black_hole_splits_regions` | `--control` drops no packet, and forbids the warning. A second fleet without MTU probing must warn | |
+
+The gaps of `equal_concurrent_writes…`, `a_write_waits_for_no_record…`, `no_delayed_deletion…`, `staleness_tests.rs`, `has_joined_behind_partition` and `a_body_with_another_hash_is_refused` were not part of these corrections.

@@ -153,6 +153,8 @@ pub enum Defect {
     StayWithdrawn,
     /// Withdraws a version with a retracted contribution if the disk is 1 s late with any record.
     WithdrawForLateRecord,
+    /// Sends no `RetractionPause`.
+    DropRetractionPause,
     /// Does not tell the state machine that records found the disk full.
     HideFullDisk,
     /// Gives the state machine a retention period of 0.

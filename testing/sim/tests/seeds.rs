@@ -271,6 +271,15 @@ fn a_node_that_retractions_outpace_withdraws_its_version_and_publishes_in_a_gap(
 }
 
 #[test]
+fn paused_retractions_through_every_node_keep_every_promise() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let scenario = create_outpaced_scenario(seed, Vec::new());
+        run_scenario(Scenario { has_unpaused_retractions: false, ..scenario }, None)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+#[test]
 fn the_oracle_reports_missing_and_needless_withdrawals() {
     let cases = [
         (Defect::IgnoreWithdrawal, "is outpaced", &[][..]),
@@ -279,6 +288,7 @@ fn the_oracle_reports_missing_and_needless_withdrawals() {
         (Defect::StayWithdrawn, "has not published", &[]),
         (Defect::WithdrawEarly, "which it can serve", &[]),
         (Defect::WithdrawForLateRecord, "which it can serve", &[]),
+        (Defect::DropRetractionPause, "without a pause", &[]),
     ];
     let is_unreported = |&(defect, text, faults): &(Defect, &str, &[Fault])| {
         !(0..50).any(|seed| {
@@ -441,6 +451,12 @@ fn a_miscomputing_node_publishes_amid_partitions() {
     let mut scenario = Scenario::generate_from_seed(seed);
     scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
     run_scenario(scenario, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+}
+
+/// A client uploads a payload in another form while its node finds the published copy damaged.
+#[test]
+fn a_push_waits_until_a_node_has_changed_to_the_alternate_copy_of_a_lost_payload() {
+    run_scenario(Scenario::generate_from_seed(987_100_045), None).unwrap();
 }
 
 #[test]

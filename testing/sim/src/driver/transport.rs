@@ -8,7 +8,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use mergemesh_protocol::{Event, Identity, LinkId, MAX_MESSAGE_SIZE, Message, Release};
 
 use super::bulk::BulkLane;
-use crate::{Check, world::World};
+use crate::{Check, Defect, world::World};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The bytes of two TLS handshakes and greetings, in each direction.
@@ -22,6 +22,8 @@ pub(super) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// One end of a link. Both ends have the same [`LinkId`].
 pub(crate) struct LinkEnd {
     pub peer: usize,
+    /// Whether the peer has dialed.
+    pub is_accepted: bool,
     has_previous_wire: bool,
     /// When the last frame that was sent in order arrives.
     last_arrival: Duration,
@@ -96,6 +98,7 @@ impl World {
     ) {
         let end = LinkEnd {
             peer,
+            is_accepted: dialed_address.is_none(),
             has_previous_wire: release == Release::get_previous(),
             last_arrival: self.now,
             stalled_frames: VecDeque::new(),
@@ -141,6 +144,11 @@ impl World {
         let Some(peer) = self.get_link(node, link).map(|end| end.peer) else { return };
         if self.get_link(node, link).is_some_and(|end| end.has_previous_wire) {
             self.convert_to_previous_wire(node, &mut message);
+        }
+        if self.scenario.defect == Some(Defect::DropRetractionPause)
+            && matches!(message, Message::RetractionPause { .. })
+        {
+            return;
         }
         self.observe_message(node, &message);
         self.observe_replica_answer(node, peer, link, &message);

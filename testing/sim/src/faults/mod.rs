@@ -146,6 +146,13 @@ pub(crate) struct Condition {
     pub lacks_model_space: bool,
 }
 
+impl Condition {
+    /// Returns whether the node has another fault than a slow disk.
+    pub fn is_failure(self) -> bool {
+        Self { disk_delay: Duration::ZERO, ..self } != Self::default()
+    }
+}
+
 impl Faults {
     pub fn is_withholding_chunks(&self) -> bool {
         self.withheld_blob.is_some() || self.starved_node.is_some()
@@ -330,12 +337,12 @@ impl World {
         if !(condition.disk_delay + condition.merge_delay).is_zero() {
             self.observe_slowdown(node, duration);
         }
-        if self.faults.conditions.insert(node, condition).is_some() {
-            self.observe_impairment(node);
+        if let Some(previous) = self.faults.conditions.insert(node, condition) {
+            self.observe_condition_end(node, previous);
         }
         self.schedule_step(duration, move |world| {
-            world.faults.conditions.remove(&node);
-            world.observe_impairment(node);
+            let previous = world.faults.conditions.remove(&node).unwrap_or_default();
+            world.observe_condition_end(node, previous);
         });
     }
 }

@@ -9,6 +9,7 @@ use super::{
     Ledger,
     governance::{check_team, get_limited_requester},
     ledger::{PinTag, Tag, hash_name},
+    writes::check_repeated_creation,
 };
 use crate::{Check, world::World};
 
@@ -27,6 +28,9 @@ fn check_operation(
     request: &WriteRequest,
     operation: &Operation,
 ) -> Result<(), &'static str> {
+    if matches!(operation, Operation::RepeatCreation { .. }) {
+        return check_repeated_creation(known, operation);
+    }
     let Some(pool_id) = request.get_pool_id() else { return Ok(()) };
     let (before, after) = (stored.get_lifecycle(&pool_id), known.get_lifecycle(&pool_id));
     let is_deletion =

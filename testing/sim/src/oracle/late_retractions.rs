@@ -1,5 +1,7 @@
 //! A node whose disk is late with a record may publish the retractions that it has only received.
 
+use std::time::Duration;
+
 use mergemesh_crdt::{Operation, Record};
 use mergemesh_protocol::MergeJob;
 use mergemesh_types::{Contribution, Hash};
@@ -21,21 +23,54 @@ fn decode_removed_tag(record: &Record) -> Option<Tag> {
     }
 }
 
+/// Returns whether the retraction of `tag` removes `entry` from the pool.
+fn is_removed_by(tag: Tag, pool_id: Hash, entry: &Contribution) -> bool {
+    (tag.pool_id, tag.payload_hash) == (pool_id, entry.payload_hash)
+        && (0..=tag.revision)
+            .any(|revision| Tag { revision, ..tag }.get_contribution_id() == entry.contribution_id)
+}
+
 impl Observation {
+    /// Iterates over the late retractions that a merge may reflect, since the batches that they name are stored.
+    fn iter_late_tags(&self) -> impl Iterator<Item = Tag> {
+        self.late_retractions.values().filter_map(|record| {
+            let tag = decode_removed_tag(record)?;
+            let mut prefixes = record.decode_prerequisites().into_iter();
+            prefixes.all(|prefix| self.ledger.has_batch(&tag.pool_id, prefix)).then_some(tag)
+        })
+    }
+
+    /// Returns whether the disk has not answered a retraction or a resubmission that removes an entry of `set`.
+    pub(super) fn has_queued_removal(&self, pool_id: Hash, set: &[Contribution]) -> bool {
+        let mut tags = self.queued_records.values().filter_map(|(_, it)| decode_removed_tag(it));
+        tags.any(|tag| set.iter().any(|entry| is_removed_by(tag, pool_id, entry)))
+    }
+
+    /// Notes the late records whose effect no merge can have before they are stored.
+    fn update_blocking_records(&mut self, now: Duration) {
+        let late_tags = Vec::from_iter(self.iter_late_tags());
+        let is_reflected = |record: &Record| {
+            let tag = match record.decode_operation() {
+                Some(Operation::RestrictResubmission { pool_id, payload_hash, revision }) => {
+                    Some(Tag { pool_id, payload_hash, revision })
+                }
+                _ => decode_removed_tag(record),
+            };
+            tag.is_some_and(|tag| late_tags.contains(&tag))
+        };
+        let blocking = (self.queued_records.iter())
+            .filter(|(_, (time, record))| now >= *time + MIN_LATE_TIME && !is_reflected(record));
+        self.blocking_ids.extend(blocking.map(|(id, _)| *id));
+    }
+
     /// Returns whether a late retraction removes `entry` from the pool.
     pub(super) fn has_late_retraction(&self, pool_id: Hash, entry: &Contribution) -> bool {
-        let mut tags = self.late_retractions.values().filter_map(decode_removed_tag);
-        tags.any(|tag| {
-            (tag.pool_id, tag.payload_hash) == (pool_id, entry.payload_hash)
-                && (0..=tag.revision).any(|revision| {
-                    Tag { revision, ..tag }.get_contribution_id() == entry.contribution_id
-                })
-        })
+        self.iter_late_tags().any(|tag| is_removed_by(tag, pool_id, entry))
     }
 
     /// Returns the ledger after the late retractions of the contributions that `job` lacks, if there are any.
     pub(super) fn apply_late_retractions(&self, job: &MergeJob) -> Option<Ledger> {
-        let tags = self.late_retractions.values().filter_map(decode_removed_tag).filter(|tag| {
+        let tags = self.iter_late_tags().filter(|tag| {
             tag.pool_id == job.pool_id
                 && !job.contributions.iter().any(|it| it.payload_hash == tag.payload_hash)
         });
@@ -61,12 +96,16 @@ impl World {
             let retractions =
                 queued.filter(|(_, (_, record))| decode_removed_tag(record).is_some());
             observation.late_retractions.extend(retractions.map(|(id, (_, it))| (*id, it.clone())));
+            observation.update_blocking_records(now);
         }
     }
 
     /// Returns whether the pool's last version has a contribution with a late retraction.
     pub(super) fn has_pending_late_retraction(&self, process: &Process, pool_id: Hash) -> bool {
-        process.get_latest(&pool_id).is_some_and(|latest| {
+        let latest = process
+            .get_latest(&pool_id)
+            .filter(|_| !process.observation.late_retractions.is_empty());
+        latest.is_some_and(|latest| {
             latest
                 .contributions
                 .iter()

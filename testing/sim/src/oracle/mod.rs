@@ -62,7 +62,7 @@ use self::{
     whole_writes::{Waits, WholeWrites},
     writes::Writes,
 };
-use crate::{driver::Process, world::World};
+use crate::{driver::Process, faults::Condition, world::World};
 
 /// Without faults, requests succeed from this long after the start of the run.
 const WARM_UP_TIME: Duration = Duration::from_secs(15);
@@ -165,6 +165,8 @@ pub(crate) struct Observation {
     pub received_records: Vec<Record>,
     /// The end of the last pause or fault of this node.
     last_impairment: Duration,
+    /// Like `last_impairment`, without slow disks.
+    last_failure: Duration,
     catch_up_time: Option<Duration>,
     /// The contributions that were live at the catch-up, or when their pool was created or restored.
     initial_tags: Vec<Tag>,
@@ -213,6 +215,8 @@ pub(crate) struct Observation {
     queue_times: BTreeMap<Hash, Duration>,
     /// The retractions that were in `queued_records` while one of those was late, until they are stored.
     late_retractions: BTreeMap<Hash, Record>,
+    /// The ids of the records that were late while no merge could reflect them, until they are stored.
+    blocking_ids: BTreeSet<Hash>,
     /// Whether the disk was full for a record, and not all of those records have been stored since.
     lacks_record_space: bool,
     /// The ids of the files that the process has created and not yet found complete.
@@ -238,7 +242,11 @@ impl Oracle {
 
 impl World {
     pub fn observe_start(&self, records: &[Record]) -> Observation {
-        let mut observation = Observation { last_impairment: self.now, ..Observation::default() };
+        let mut observation = Observation {
+            last_impairment: self.now,
+            last_failure: self.now,
+            ..Observation::default()
+        };
         observation.received_records = records.to_vec();
         for record in records {
             observation.ledger.apply_record(record);
@@ -270,6 +278,15 @@ impl World {
     pub fn observe_impairment(&mut self, node: usize) {
         let now = self.now;
         if let Some(process) = self.get_process(node) {
+            (process.observation.last_impairment, process.observation.last_failure) = (now, now);
+        }
+    }
+
+    pub fn observe_condition_end(&mut self, node: usize, condition: Condition) {
+        let now = self.now;
+        if condition.is_failure() {
+            self.observe_impairment(node);
+        } else if let Some(process) = self.get_process(node) {
             process.observation.last_impairment = now;
         }
     }
@@ -330,6 +347,7 @@ impl World {
         observation.queued_records.remove(record.get_id());
         observation.queue_times.remove(record.get_id());
         observation.late_retractions.remove(record.get_id());
+        observation.blocking_ids.remove(record.get_id());
         observation.lacks_record_space &= !observation.unstored_records.is_empty();
         let list_pool_ids =
             |ledger: &Ledger| BTreeSet::from_iter(ledger.iter_pools().map(|it| it.0));
@@ -363,6 +381,7 @@ impl World {
         if let Some(messages) = &mut self.oracle.captured_messages {
             messages.push(message.clone());
         }
+        self.observe_pause(node, message);
         if let Message::Commit { records, .. } = message {
             self.observe_founding(node, records);
             self.observe_founding_disks(node, records);

@@ -362,8 +362,13 @@ impl World {
                 })
         });
         let recovery_time = RECOVERY_TIME + self.scenario.merge_time * 2;
-        let is_stuck = !self.is_node_healthy(node)
-            || self.now < process.observation.last_impairment + recovery_time
+        let is_impaired = !self.is_node_healthy(node)
+            || self.now < process.observation.last_impairment + recovery_time;
+        // A disk that is only slow does not keep a merge from reflecting a late retraction.
+        let is_stuck = self.faults.get_condition(node).is_failure()
+            || self.hosts[node].disk.capacity != u64::MAX
+            || self.now < process.observation.last_failure + recovery_time
+            || self.has_overdue_removal(process, pool_id)
             || base_hash.as_ref().is_some_and(is_missing)
             || is_repairing
             || process.observation.has_late_removal(pool_id, self.now)
@@ -373,7 +378,8 @@ impl World {
         let is_justified =
             process.pools.get(&pool_id).is_some_and(|pool| pool.has_computed_wrong_model)
                 || ledger.requires_upgrade(&pool_id)
-                || process.observation.has_unstored_removal(pool_id, self.now)
+                || process.observation.has_blocking_removal(pool_id, self.now)
+                || is_impaired && self.has_pending_retraction(process, pool_id)
                 || (is_stuck
                     || self.is_outpaced(process, pool_id)
                     || self.may_wait_for_batch(node, pool_id))

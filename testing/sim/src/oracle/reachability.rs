@@ -153,13 +153,21 @@ impl World {
 
     /// Returns whether `supplier` has run, and could exchange messages with `node`, ever since `time`.
     pub(super) fn is_reachable_since(&self, node: usize, supplier: usize, time: Duration) -> bool {
-        let Reachability { partitions, last_degradation, .. } = &self.oracle.reachability;
-        let start_time = time.saturating_sub(REJOIN_TIME);
-        let is_separating = |(sides, end_time): &(Vec<Option<usize>>, Duration)| {
-            *end_time >= start_time && sides[node] != sides[supplier]
-        };
         self.is_healthy_since(supplier, time)
-            && *last_degradation < Some(start_time)
+            && self.has_path_since(node, supplier, time.saturating_sub(REJOIN_TIME))
+    }
+
+    /// Like [`Self::is_reachable_since`], for a connection that opens at `time` and needs no link.
+    pub(super) fn is_connected_since(&self, node: usize, supplier: usize, time: Duration) -> bool {
+        self.is_healthy_since(supplier, time) && self.has_path_since(node, supplier, time)
+    }
+
+    fn has_path_since(&self, node: usize, supplier: usize, time: Duration) -> bool {
+        let Reachability { partitions, last_degradation, .. } = &self.oracle.reachability;
+        let is_separating = |(sides, end_time): &(Vec<Option<usize>>, Duration)| {
+            *end_time >= time && sides[node] != sides[supplier]
+        };
+        *last_degradation < Some(time)
             && !partitions.values().any(is_separating)
             && !self.are_in_separate_fleets(node, supplier)
     }

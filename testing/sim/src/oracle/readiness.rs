@@ -30,7 +30,16 @@ impl Observation {
 
     /// Returns whether the disk is so late with a removal that the node may start no merge of the pool.
     pub(super) fn has_late_removal(&self, pool_id: Hash, now: Duration) -> bool {
-        self.has_removal_older_than(pool_id, now, MIN_LATE_TIME)
+        self.has_removal(pool_id, |id, time| {
+            self.blocking_ids.contains(id) && now >= time + MIN_LATE_TIME
+        })
+    }
+
+    /// Like [`Self::has_unstored_removal`], without the late retractions that a merge can reflect.
+    pub(super) fn has_blocking_removal(&self, pool_id: Hash, now: Duration) -> bool {
+        self.has_removal(pool_id, |id, time| {
+            self.blocking_ids.contains(id) && now >= time + MIN_STALL_TIME
+        })
     }
 
     pub(super) fn record_storage_failure(&mut self, records: &[Record]) {
@@ -66,12 +75,17 @@ impl Observation {
 
     /// Returns whether the disk has refused, or is late with, a record that may remove something from the pool.
     pub(super) fn has_unstored_removal(&self, pool_id: Hash, now: Duration) -> bool {
-        self.has_removal_older_than(pool_id, now, MIN_STALL_TIME)
+        self.has_removal(pool_id, |_, time| now >= time + MIN_STALL_TIME)
     }
 
-    fn has_removal_older_than(&self, pool_id: Hash, now: Duration, min_age: Duration) -> bool {
-        let late = self.queued_records.values().filter(|(time, _)| now >= *time + min_age);
-        self.unstored_records.values().chain(late.map(|(_, record)| record)).any(|record| {
+    /// Searches the refused records, and the queued ones whose id and queue time satisfy `is_late`.
+    pub(super) fn has_removal(
+        &self,
+        pool_id: Hash,
+        is_late: impl Fn(&Hash, Duration) -> bool,
+    ) -> bool {
+        let late = self.queued_records.iter().filter(|(id, (time, _))| is_late(id, *time));
+        self.unstored_records.values().chain(late.map(|(_, (_, record))| record)).any(|record| {
             match record.decode_operation() {
                 Some(
                     Operation::Retract { pool_id: id, .. } | Operation::PurgePool { pool_id: id },

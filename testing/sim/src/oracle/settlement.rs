@@ -91,29 +91,39 @@ fn list_served_blobs(process: &Process) -> BTreeSet<Hash> {
 
 impl World {
     /// Notes how many further links the size of the node's region permits, by the members that the node knows.
+    /// Its region counts as at least the nodes that it has been able to reach for [`LINK_MOVE_TIME`].
     pub(super) fn observe_region_size(&mut self, node: usize) {
         let now = self.now;
         let Some(Process { core, observation, links, .. }) = self.get_process(node) else { return };
         observation.extra_link_limits.retain(|_, time| now <= *time + LINK_MOVE_TIME);
-        if links.len() >= MAX_REMOTE_LINKS {
-            let (own, mut counts) = (core.get_identity(), [1, 0]);
-            let peers = core.iter_members().filter(|(it, is_live)| *is_live && *it != own);
-            peers.for_each(|(it, _)| counts[usize::from(it.region != own.region)] += 1);
-            let [local_count, remote_count] = counts;
-            let remote_limit = REMOTE_SHARE_FACTOR * remote_count / local_count;
-            observation
-                .extra_link_limits
-                .insert(remote_limit.saturating_sub(MAX_REMOTE_LINKS), now);
+        if links.len() < MAX_REMOTE_LINKS {
+            return;
         }
+        let (own, mut counts) = (core.get_identity(), [1, 0]);
+        let peers = core.iter_members().filter(|(it, is_live)| *is_live && *it != own);
+        peers.for_each(|(it, _)| counts[usize::from(it.region != own.region)] += 1);
+        let [local_count, remote_count] = counts;
+        let reachable = self.list_nodes().filter(|other| {
+            self.hosts[*other].region == self.hosts[node].region
+                && self.is_reachable_since(node, *other, now.saturating_sub(LINK_MOVE_TIME))
+        });
+        let remote_limit = REMOTE_SHARE_FACTOR * remote_count / local_count.max(reachable.count());
+        let extra_limit = remote_limit.saturating_sub(MAX_REMOTE_LINKS);
+        self.get_process(node).map(|it| it.observation.extra_link_limits.insert(extra_limit, now));
     }
 
+    /// Only the links that a node has accepted from other regions may exceed the fixed limit.
     pub(super) fn check_link_count(&mut self, node: usize) {
         self.observe_region_size(node);
-        let Some(Process { observation, links, .. }) = self.get_process(node) else { return };
+        let host = &self.hosts[node];
+        let Some(Process { observation, links, .. }) = host.process.as_deref() else { return };
         let extra_limit = observation.extra_link_limits.keys().next_back().copied().unwrap_or(0);
+        let remote =
+            links.values().filter(|it| it.is_accepted && self.hosts[it.peer].region != host.region);
+        let extra_count = remote.count().saturating_sub(MAX_REMOTE_LINKS);
         let link_count = links.len();
         self.report.max_link_count = self.report.max_link_count.max(link_count);
-        if link_count > MAX_LINKS_PER_NODE + extra_limit {
+        if link_count > MAX_LINKS_PER_NODE + extra_count.min(extra_limit) {
             self.report_violation(
                 Check::BoundedLinks,
                 format!("node{node} has {link_count} links"),
@@ -408,5 +418,44 @@ impl World {
             Some((name, count)) => Err(format!("has {count} {name}")),
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scenario;
+
+    /// Node 0 knows 30 members of other regions and none of its own, and has 140 links to one of them.
+    fn find_failed_check(is_accepted: bool, has_reachable_region: bool) -> Option<Check> {
+        let mut world = World::new(Scenario::create_scale_test(0, 40), None);
+        let (local_nodes, remote_nodes): (Vec<_>, Vec<_>) =
+            (1..40).partition(|node| world.hosts[*node].region == world.hosts[0].region);
+        remote_nodes.iter().chain(&[0]).for_each(|node| world.start_process(*node));
+        world.run_for(LINK_MOVE_TIME * 2).unwrap();
+        for node in local_nodes.into_iter().filter(|_| has_reachable_region) {
+            world.start_process(node);
+            world.get_process(node).unwrap().observation.last_impairment = Duration::ZERO;
+        }
+        let mut links = BTreeMap::new();
+        for node in &remote_nodes {
+            links.append(&mut world.get_process(*node).unwrap().links);
+        }
+        links
+            .values_mut()
+            .for_each(|end| (end.peer, end.is_accepted) = (remote_nodes[0], is_accepted));
+        let process = world.get_process(0).unwrap();
+        process.links = links.into_iter().take(140).collect();
+        assert_eq!(process.links.len(), 140);
+        process.observation.extra_link_limits.clear();
+        world.check_link_count(0);
+        world.violation.map(|violation| violation.check)
+    }
+
+    #[test]
+    fn only_the_accepted_links_of_a_region_that_is_really_small_exceed_the_limit() {
+        assert_eq!(find_failed_check(true, false), None);
+        assert_eq!(find_failed_check(false, false), Some(Check::BoundedLinks));
+        assert_eq!(find_failed_check(true, true), Some(Check::BoundedLinks));
     }
 }

@@ -11,6 +11,11 @@ use crate::{
     world::World,
 };
 
+/// A shared merge waits for its peers no longer than a local one takes, or this long.
+const MIN_PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A patch is waited for this long from each of two suppliers.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl World {
     /// Only the node that miscomputes may have wrong stripes, and only those that no peer supplied.
     pub fn check_shared_version(
@@ -29,17 +34,27 @@ impl World {
         Version { is_faulty, ..version }
     }
 
-    /// A node must not publish an outvoted stripe. So its job may fail if it has been unable to reach one of the
-    /// `suppliers` of the correct bytes since `wait_start`.
+    /// A node must not publish an outvoted stripe, so it waits for a patch. Takes that wait out of the
+    /// starvation times, up to the timeouts of the peers' hashes and of one fetch.
+    pub fn observe_repair_wait(&mut self, node: usize, pool_id: Hash, wait_start: Duration) {
+        let max_wait = self.scenario.merge_time.max(MIN_PEER_TIMEOUT) + FETCH_TIMEOUT;
+        self.discount_job(node, pool_id, wait_start.max(self.now.saturating_sub(max_wait)));
+    }
+
+    /// `stripe_suppliers` has the nodes with the correct bytes of each outvoted stripe that a failed job lacks.
+    /// Its wait is excused if all of those for one stripe have been unreachable at some time since `job_start`.
     pub fn observe_failed_repair(
         &mut self,
         node: usize,
         pool_id: Hash,
-        suppliers: &[usize],
+        stripe_suppliers: &[Vec<usize>],
+        job_start: Duration,
         wait_start: Duration,
     ) {
-        if suppliers.iter().any(|supplier| !self.is_reachable_since(node, *supplier, wait_start)) {
-            self.discount_job(node, pool_id, wait_start);
+        let is_unreachable =
+            |supplier: &usize| !self.is_connected_since(node, *supplier, job_start);
+        if stripe_suppliers.iter().any(|suppliers| suppliers.iter().all(is_unreachable)) {
+            self.observe_repair_wait(node, pool_id, wait_start);
         }
     }
 

@@ -22,6 +22,8 @@ const FIRST_SYNC_TIME: Duration = Duration::from_secs(3);
 /// A healthy node publishes a change within this time plus [`STARVATION_MERGE_COUNT`] merges.
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const STARVATION_MERGE_COUNT: u32 = 6;
+/// A node changes to an alternate copy once the holders of a damaged form have supplied nothing for this long.
+const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A merge, disk operation or retry that started during a fault may outlast it by this much.
 pub(super) const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
@@ -382,7 +384,7 @@ impl World {
             for (_, entry, status) in ledger.iter_saved(pool_id) {
                 let (id, hash) = (entry.contribution_id, entry.payload_hash);
                 let heads: Vec<_> = slots.iter_own_heads(id).collect();
-                if !host.disk.has_intact_copy(hash) {
+                if !host.disk.has_intact_copy(hash) || self.may_repair_other_form(node, hash) {
                     is_blocked |= contains_id(served, &id)
                         || !heads.is_empty()
                             && process.observation.unreadable_blobs.contains(&hash);
@@ -409,6 +411,17 @@ impl World {
             differences.extend(due_ids.map(|id| (pool_id, id, find_weight(id))));
         }
         differences
+    }
+
+    /// Returns whether the node may still fetch the chunks of a payload's damaged file, before it changes
+    /// to an intact file in another form.
+    fn may_repair_other_form(&self, node: usize, hash: Hash) -> bool {
+        let host = &self.hosts[node];
+        let Some(process) = &host.process else { return false };
+        let loss = process.observation.losses.get(&hash);
+        loss.is_some_and(|loss| self.now < loss.time + REPAIR_STALL_TIMEOUT)
+            && process.get_file(hash).is_none()
+            && host.disk.iter_copies(hash).any(|file| !file.is_intact())
     }
 
     pub fn get_starvation_timeout(&self) -> Duration {
@@ -526,5 +539,39 @@ mod tests {
         assert!(world.find_missed_write(0).is_some());
         isolate_node(&mut world, 3, Duration::from_secs(10));
         assert_eq!(world.find_missed_write(0), None);
+    }
+
+    #[test]
+    fn an_intact_copy_in_another_form_ends_the_wait_for_a_lost_payload_only_after_a_timeout() {
+        let (mut world, _) = create_fleet();
+        let (pool_id, _) = world.oracle.ledger.iter_pools().next().unwrap();
+        world.scenario.encoded_upload_share = 0.0;
+        let payload =
+            BlobRef { hash: world.push_through_node(0, pool_id, 2_000_000), size: 2_000_000 };
+        world.run_for(Duration::from_secs(30)).unwrap();
+        world.observe_disturbance();
+        for node in world.list_nodes() {
+            world.damage_disk(node, |world| {
+                let files = world.hosts[node].disk.files.values_mut();
+                for file in files.filter(|file| file.content_hash == Some(payload.hash)) {
+                    file.corrupt_chunks.insert(0);
+                    file.was_damaged = true;
+                }
+            });
+        }
+        world.scenario.encoded_upload_share = 1.0;
+        let push = Push { pool_id, payload, revision: 0, weight: Weight::ONE, team: 0 };
+        world.send_request(0, push.create_request(Some(0)), 0);
+        world.run_for(Duration::from_secs(1)).unwrap();
+        world.push_through_node(0, pool_id, 1000);
+        world.run_for(Duration::from_secs(2)).unwrap();
+        assert!(world.hosts[0].disk.has_intact_copy(payload.hash));
+        assert_eq!(world.list_differences(0), []);
+
+        let losses = &mut world.get_process(0).unwrap().observation.losses;
+        losses.get_mut(&payload.hash).unwrap().time -= REPAIR_STALL_TIMEOUT;
+        assert_eq!(world.list_differences(0).len(), 1);
+        world.run_for(Duration::from_secs(4)).unwrap();
+        assert_eq!(world.list_differences(0), []);
     }
 }

@@ -150,11 +150,7 @@ impl Waits {
             let ids = heads.filter_map(|head| head.get_selected_id()).chain(live);
             self.earlier_ids.insert(pool_id, ids.collect());
         }
-        self.missing_batches.retain(|(pool_id, prefix), _| {
-            let slots = ledger.get_slots(pool_id);
-            let mut write_ids = slots.into_iter().flat_map(|slots| slots.iter_write_ids());
-            !write_ids.any(|write_id| BatchPrefix::from_write_id(write_id) == *prefix)
-        });
+        self.missing_batches.retain(|(pool_id, prefix), _| !ledger.has_batch(pool_id, *prefix));
         self.incomplete_rollbacks.retain(|batch_id, _| {
             whole_writes.rollbacks.get(batch_id).is_some_and(
                 |Rollback { pool_id, max_states, .. }| {

@@ -10,6 +10,7 @@ use mergemesh_protocol::{REPLICA_COUNT, RequestId, SlotPush, WriteAck, WriteErro
 use mergemesh_types::{Hash, derive_contribution_id};
 
 use super::{
+    Oracle,
     deletions::StartState,
     durability::Subject,
     governance::{check_policy, get_limited_requester, is_governance_origin},
@@ -28,6 +29,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 const REGION_RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// Every write is answered within this time, whatever the other nodes do.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(180);
+/// Without faults, a retraction is answered within this time, of which pauses take at most 20 s.
+const RETRACTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -82,16 +85,21 @@ fn is_selected(request: &WriteRequest, tag: PinTag) -> bool {
     tag == PinTag::new(*pool_id, name, set_digest, revision)
 }
 
-fn is_origin(request: &WriteRequest, operation: &Operation) -> bool {
+fn is_origin(ledger: &Ledger, request: &WriteRequest, operation: &Operation) -> bool {
     match (request, operation) {
         (
             WriteRequest::CreatePool { name, recipe, base, .. },
             Operation::CreatePool(definition),
         ) => (name, recipe, base) == (&definition.name, &definition.recipe, &definition.base),
         (
-            WriteRequest::CreatePool { .. } | WriteRequest::Fork(_),
-            Operation::RepeatCreation { .. },
-        ) => true,
+            WriteRequest::CreatePool { name, recipe, .. },
+            Operation::RepeatCreation { pool_id, .. },
+        ) => ledger
+            .get_definition(pool_id)
+            .is_some_and(|it| (name, recipe) == (&it.name, &it.recipe)),
+        (WriteRequest::Fork(request), Operation::RepeatCreation { pool_id, .. }) => {
+            request.definition.compute_pool_id() == *pool_id
+        }
         (WriteRequest::PurgePool { pool_id, .. }, Operation::PurgeObserved(purge)) => {
             *pool_id == purge.deletion.pool_id
         }
@@ -178,8 +186,9 @@ fn check_pin(
 }
 
 /// A request that selects a contribution writes a `Keep` only to end the weight conflicts of a live one, or of
-/// a winner whose cancellation by an admin it lifts.
+/// a winner whose cancellation by an admin it lifts. The contribution must not be retracted.
 fn check_keep(
+    oracle: &Oracle,
     ledger: &Ledger,
     request: &WriteRequest,
     operation: &Operation,
@@ -198,14 +207,37 @@ fn check_keep(
                     || it.content.action == SlotAction::Deselect && !slots.is_head(it))
         })
     };
-    let is_winner = slots.iter_heads().any(|head| head.get_selected_id() == Some(id));
-    if slots.get_weight(id).is_none() && !is_winner {
+    let Some(tag) = oracle.get_tag(keep.pool_id, &id).filter(|tag| !ledger.is_removed(tag)) else {
+        return Err((Check::RetractionIsFinal, "its contribution is retracted or unknown"));
+    };
+    let is_cancelled_winner = slots
+        .iter_heads()
+        .any(|head| head.get_selected_id() == Some(id) && slots.get_winner_id(head).is_none());
+    let may_lift_cancellation = get_limited_requester(request).is_none()
+        || !ledger.is_deactivated_by_admin(&tag.pool_id, &tag.payload_hash);
+    if slots.get_weight(id).is_none() && !(is_cancelled_winner && may_lift_cancellation) {
         Err((Check::CorrectResponse, "its contribution is not live"))
     } else if !keep.heads.iter().all(is_own_write) {
         Err((
             Check::CorrectResponse,
             "one of its heads is no selection or lost removal of its contribution",
         ))
+    } else {
+        Ok(())
+    }
+}
+
+/// A repetition changes the head of an existing pool, so its sequence follows the last one in `ledger`.
+pub(super) fn check_repeated_creation(
+    ledger: &Ledger,
+    operation: &Operation,
+) -> Result<(), &'static str> {
+    let Operation::RepeatCreation { pool_id, sequence } = operation else { return Ok(()) };
+    let lifecycle = ledger.get_lifecycle(pool_id);
+    if ledger.get_definition(pool_id).is_none() || lifecycle.is_deleted() {
+        Err("the pool is unknown or deleted")
+    } else if Some(*sequence) <= lifecycle.repetition_sequence {
+        Err("the pool has a repetition with that sequence")
     } else {
         Ok(())
     }
@@ -260,7 +292,7 @@ impl World {
             .filter(|(request_id, write)| {
                 operation.as_ref().is_some_and(|operation| {
                     restricting_ids.contains(request_id)
-                        || is_origin(&write.attempt.request, operation)
+                        || is_origin(&self.oracle.ledger, &write.attempt.request, operation)
                         || is_governance_origin(&write.attempt.request, operation)
                 })
             })
@@ -273,16 +305,7 @@ impl World {
             let message = format!("node{node} created {record:?} without a pending write");
             return self.report_violation(Check::RefusedWriteInvisible, message);
         }
-        if let Some(Operation::RepeatCreation { pool_id, .. }) = operation {
-            // A duplicate fork copies nothing, so the checks of its source do not apply.
-            let is_created = self.hosts[node].process.as_ref().is_none_or(|process| {
-                process.observation.ledger.get_definition(&pool_id).is_some()
-            });
-            if !is_created {
-                let message = format!("node{node} created {record:?} for a pool that it lacks");
-                self.report_violation(Check::CorrectResponse, message);
-            }
-        } else if let Some(operation) = operation {
+        if let Some(operation) = operation {
             self.check_new_operation(node, &origins, &operation);
             self.check_guard(node, &origins, &operation);
             self.check_prerequisites(node, &origins, record);
@@ -420,8 +443,15 @@ impl World {
         let (oracle, ledger) = (&mut self.oracle, &process.observation.ledger);
         let results = origins.iter().map(|request_id| {
             let request = &oracle.writes.pending[request_id].attempt.request.clone();
+            check_repeated_creation(ledger, operation)
+                .map_err(|reason| (Check::DelayedRequest, reason))?;
+            // A duplicate fork copies nothing, so the checks of its source do not apply.
+            if let (WriteRequest::Fork(_), Operation::RepeatCreation { .. }) = (request, operation)
+            {
+                return Ok(());
+            }
             check_policy(ledger, request, operation)?;
-            check_keep(ledger, request, operation)?;
+            check_keep(oracle, ledger, request, operation)?;
             check_pin(ledger, request, operation)?;
             if oracle.ignores_restriction(ledger, request, operation) {
                 return Err((Check::TeamRights, "an admin has deactivated these bytes"));
@@ -854,8 +884,15 @@ impl World {
             let process = self.hosts[node].process.as_ref();
             let process = process.filter(|process| process.paused_tasks.is_none())?;
             let duration = self.now - write.start_time.max(process.observation.last_impairment);
-            (duration > ANSWER_TIMEOUT)
-                .then(|| format!("node{node} has not answered write {request_id} for {duration:?}"))
+            let is_retraction = matches!(
+                write.attempt.request,
+                WriteRequest::Retract { .. } | WriteRequest::RetractTeam(_)
+            );
+            (duration > ANSWER_TIMEOUT
+                || is_retraction
+                    && duration > RETRACTION_TIMEOUT
+                    && self.is_fault_free_since(write.start_time))
+            .then(|| format!("node{node} has not answered write {request_id} for {duration:?}"))
         });
         if let Some(message) = stall_message {
             self.report_violation(Check::NoStall, message);
@@ -865,13 +902,14 @@ impl World {
 
 #[cfg(test)]
 mod tests {
-    use mergemesh_crdt::Keep;
+    use mergemesh_crdt::{Deletion, Keep, PoolDefinition};
     use mergemesh_protocol::{SlotGuard, SlotPush, SlotTarget};
     use mergemesh_types::{BlobRef, Weight};
 
     use super::*;
     use crate::{
         Scenario,
+        oracle::errors::tests::create_fleet,
         workload::{create_requester, describe_payload},
     };
 
@@ -917,13 +955,84 @@ mod tests {
             world.send_request(node, request, 0);
         }
         world.run_for(Duration::from_secs(60)).unwrap();
-        let ledger = world.get_process(0).unwrap().observation.ledger.clone();
+        let mut ledger = world.get_process(0).unwrap().observation.ledger.clone();
         assert_eq!(ledger.get_slots(&pool_id).unwrap().get_weight(get_id(1)), None);
         world.send_request(0, create_push(1, 4, 0), 0);
         world.run_for(Duration::from_secs(10)).unwrap();
         assert!(world.oracle.ledger.get_slots(&pool_id).unwrap().get_weight(get_id(1)).is_some());
 
-        let keep = Operation::Keep(Keep { pool_id, contribution_id: get_id(2), heads: Vec::new() });
-        assert!(check_keep(&ledger, &create_push(2, 5, 0), &keep).is_err());
+        let is_permitted = |ledger: &Ledger, number, team| {
+            let keep = Keep { pool_id, contribution_id: get_id(number), heads: Vec::new() };
+            check_keep(&world.oracle, ledger, &create_push(number, 5, team), &Operation::Keep(keep))
+                .is_ok()
+        };
+        assert!(is_permitted(&ledger, 1, 0));
+        assert!(!is_permitted(&ledger, 2, 0), "payload 2 is replaced");
+        assert!(!is_permitted(&ledger, 1, 1), "only an admin lifts the cancellation");
+        let (payload_hash, team) = (Hash([1; 32]), String::new());
+        ledger.apply_record(&Record::new(
+            0,
+            &Operation::Retract { pool_id, payload_hash, revision: 0, team },
+        ));
+        assert!(!is_permitted(&ledger, 1, 0), "payload 1 is retracted");
+    }
+
+    #[test]
+    fn a_repeated_creation_needs_a_request_of_its_pool_a_new_sequence_and_no_received_deletion() {
+        let find_failed_check = |name: &str, sequence, is_deletion_received| {
+            let (mut world, _) = create_fleet();
+            let (pool_id, _) = world.oracle.ledger.iter_pools().next().unwrap();
+            let PoolDefinition { recipe, base, .. } =
+                world.oracle.ledger.get_definition(&pool_id).unwrap().clone();
+            let create_record = |time_ms, sequence| {
+                Record::new(time_ms, &Operation::RepeatCreation { pool_id, sequence })
+            };
+            let observation = &mut world.get_process(0).unwrap().observation;
+            observation.ledger.apply_record(&create_record(0, 0));
+            if is_deletion_received {
+                let deletion = Deletion { pool_id, revision: 0, observed_prefixes: Vec::new() };
+                observation
+                    .received_records
+                    .push(Record::new(0, &Operation::SoftDeletePool(deletion)));
+            }
+            let (name, base_versions) = (name.to_owned(), Vec::new());
+            let request = WriteRequest::CreatePool {
+                name,
+                recipe,
+                base,
+                deletion_count: None,
+                base_versions,
+            };
+            world.observe_write(
+                u64::MAX,
+                Attempt { node: 0, request, retry_count: 0, first_byte_time: world.now },
+            );
+            world.observe_records(0, &[create_record(1, sequence)]);
+            world.violation.map(|violation| violation.check)
+        };
+        assert_eq!(find_failed_check("pool", 1, false), None);
+        assert_eq!(find_failed_check("other", 1, false), Some(Check::RefusedWriteInvisible));
+        assert_eq!(find_failed_check("pool", 0, false), Some(Check::DelayedRequest));
+        assert_eq!(find_failed_check("pool", 1, true), Some(Check::DelayedRequest));
+    }
+
+    #[test]
+    fn only_a_fault_excuses_a_retraction_that_outlasts_its_pause() {
+        for (has_fault, expected) in [(true, None), (false, Some(Check::NoStall))] {
+            let (mut world, contribution_id) = create_fleet();
+            let (pool_id, _) = world.oracle.ledger.iter_pools().next().unwrap();
+            let requester = create_requester(0);
+            let request =
+                WriteRequest::Retract { pool_id, contribution_id, requester, conflict_id: None };
+            world.observe_write(
+                u64::MAX,
+                Attempt { node: 0, request, retry_count: 0, first_byte_time: world.now },
+            );
+            world.run_for(RETRACTION_TIMEOUT).unwrap();
+            if has_fault {
+                world.observe_disturbance();
+            }
+            assert_eq!(world.run_for(Duration::from_secs(2)).err().map(|it| it.check), expected);
+        }
     }
 }

@@ -54,17 +54,18 @@ impl Requester {
             && self.sessions.values().filter(|it| get_error(it) == Some(0)).count() >= 2
     }
 
-    /// Lists the nodes that have computed the correct bytes of an outvoted stripe, if the model file lacks those.
-    fn list_repair_suppliers(&self) -> Vec<usize> {
+    /// Lists, for each outvoted stripe whose correct bytes the model file lacks, the nodes that have computed them.
+    fn list_repair_suppliers(&self) -> Vec<Vec<usize>> {
         let lacks_repair = |index: &u32| {
             self.is_outvoted(*index) && self.written[*index as usize].is_none_or(|it| it.error != 0)
         };
-        let indexes = Vec::from_iter((0..self.written.len() as u32).filter(lacks_repair));
-        let suppliers = self.sessions.values().filter(|session| {
-            let patches = session.patches.borrow();
-            indexes.iter().any(|index| patches.get(index).is_some_and(|it| it.target.error == 0))
-        });
-        suppliers.map(|session| session.owner.node).collect()
+        let list_suppliers = |index: u32| {
+            let suppliers = self.sessions.values().filter(|session| {
+                session.patches.borrow().get(&index).is_some_and(|it| it.target.error == 0)
+            });
+            suppliers.map(|session| session.owner.node).collect()
+        };
+        (0..self.written.len() as u32).filter(lacks_repair).map(list_suppliers).collect()
     }
 
     /// Returns since when the job has received no patch of an outvoted stripe.
@@ -212,9 +213,10 @@ impl World {
         } else if has_failed {
             self.report.sharing.failure_count += 1;
             if let Some(requester) = self.get_requester(handle).filter(|_| failure.is_none()) {
-                let (suppliers, wait_start) =
-                    (requester.list_repair_suppliers(), requester.get_wait_start());
-                self.observe_failed_repair(handle.node, handle.pool_id, &suppliers, wait_start);
+                let (suppliers, Handle { node, pool_id, .. }) =
+                    (requester.list_repair_suppliers(), handle);
+                let (job_start, wait_start) = (requester.start_time, requester.get_wait_start());
+                self.observe_failed_repair(node, pool_id, &suppliers, job_start, wait_start);
             }
             if let Some(state) = self.get_sharing_state(handle.node, &handle.pool_id) {
                 state.is_reference_suspect |= failure.is_none();
@@ -268,7 +270,7 @@ impl World {
             if patch.target.error == 0 && requester.is_outvoted(stripe_index) {
                 let wait_start = requester.get_wait_start();
                 requester.repair_time = now;
-                self.discount_job(handle.node, handle.pool_id, wait_start);
+                self.observe_repair_wait(handle.node, handle.pool_id, wait_start);
             }
             if session.owner.node == handle.node {
                 // The node copies its own stripe, which needs no reference.
@@ -480,8 +482,11 @@ mod tests {
         world.check_convergence().unwrap();
     }
 
-    /// The job of the miscomputing node 4 hangs. Each second, `report_wait` may discount that second.
-    fn find_failed_check(report_wait: impl Fn(&mut World, Hash, Duration)) -> Option<Check> {
+    /// The job of the miscomputing node 4 hangs. After each `interval`, `report_wait` may discount it.
+    fn find_failed_check(
+        interval: Duration,
+        report_wait: impl Fn(&mut World, Hash, Duration),
+    ) -> Option<Check> {
         let (mut world, pool_id) = start_sharing_fleet();
         (world.faults.wrong_node, world.faults.is_wrong_forever) = (Some(4), true);
         world.push_through_node(0, pool_id, 1000);
@@ -490,22 +495,57 @@ mod tests {
         }
         (0..10).find_map(|_| {
             let wait_start = world.now;
-            let result = world.run_for(Duration::from_secs(1));
+            let result = world.run_for(interval);
             report_wait(&mut world, pool_id, wait_start);
             result.err().map(|violation| violation.check)
         })
     }
 
     #[test]
-    fn only_an_unreachable_supplier_excuses_the_failed_repair_of_a_miscomputing_node() {
-        for (isolated_node, expected) in [(1, None), (2, Some(Check::NoStarvation))] {
-            let check = find_failed_check(|world, pool_id, wait_start| {
-                let sides = world.list_nodes().map(|it| Some(usize::from(it == isolated_node)));
+    fn only_a_stripe_without_a_reachable_supplier_excuses_the_failed_repair_of_a_miscomputing_node()
+    {
+        let starvation = Some(Check::NoStarvation);
+        let cases =
+            [(&[0, 1][..], None), (&[1, 2], None), (&[1], starvation), (&[0, 2], starvation)];
+        for (isolated_nodes, expected) in cases {
+            let check = find_failed_check(Duration::from_secs(1), |world, pool_id, wait_start| {
+                let sides =
+                    world.list_nodes().map(|it| Some(usize::from(isolated_nodes.contains(&it))));
                 world.partition_nodes(sides.collect(), false, Duration::from_secs(1));
                 world.observe_network_faults();
-                world.observe_failed_repair(4, pool_id, &[0, 1], wait_start);
+                world.observe_failed_repair(
+                    4,
+                    pool_id,
+                    &[vec![0, 1], vec![1, 2]],
+                    wait_start,
+                    wait_start,
+                );
             });
-            assert_eq!(check, expected);
+            assert_eq!(check, expected, "{isolated_nodes:?}");
+        }
+    }
+
+    #[test]
+    fn a_partition_before_the_start_of_a_job_excuses_no_failed_repair() {
+        let check = find_failed_check(Duration::from_secs(1), |world, pool_id, wait_start| {
+            world.observe_failed_repair(4, pool_id, &[vec![0, 1]], world.now, wait_start);
+            let sides = world.list_nodes().map(|it| Some(usize::from(it < 2)));
+            world.partition_nodes(sides.collect(), false, Duration::from_millis(100));
+            world.observe_network_faults();
+        });
+        assert_eq!(check, Some(Check::NoStarvation));
+    }
+
+    #[test]
+    fn a_patch_excuses_only_a_bounded_wait() {
+        for (interval_ms, expected) in [(3500, None), (4500, Some(Check::NoStarvation))] {
+            let check = find_failed_check(
+                Duration::from_millis(interval_ms),
+                |world, pool_id, wait_start| {
+                    world.observe_repair_wait(4, pool_id, wait_start);
+                },
+            );
+            assert_eq!(check, expected, "{interval_ms}");
         }
     }
 

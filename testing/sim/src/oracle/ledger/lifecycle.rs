@@ -12,6 +12,8 @@ pub(crate) struct Lifecycle {
     pub observing_revision: Option<u32>,
     /// The highest revision of a restore, which undoes the deletions up to that revision.
     pub restored_revision: Option<u32>,
+    /// The highest sequence of a repeated creation.
+    pub repetition_sequence: Option<u32>,
     /// Whether the same name and recipe have a later generation, which implies a deletion.
     pub is_superseded: bool,
     pub has_unknown_record: bool,

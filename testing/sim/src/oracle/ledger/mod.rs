@@ -17,8 +17,8 @@ use std::{
 
 use self::policies::PolicyLedger;
 use mergemesh_crdt::{
-    Add, FleetFact, Keep, Operation, Pin, PoolDefinition, PoolFiles, Promotion, Purge, Record,
-    RevokedTokens, SlotBatchPart, SlotName, Stage,
+    Add, BatchPrefix, FleetFact, Keep, Operation, Pin, PoolDefinition, PoolFiles, Promotion, Purge,
+    Record, RevokedTokens, SlotBatchPart, SlotName, Stage,
 };
 use mergemesh_types::{BlobRef, Contribution, Hash, Weight, derive_contribution_id};
 
@@ -230,11 +230,11 @@ impl Ledger {
             Some(Operation::SetAncestry(it) | Operation::SetTransitiveAncestry(it)) => {
                 self.pools.entry(it.pool_id).or_default().source_ids.insert(it.source_id);
             }
-            Some(
-                Operation::Attributed { .. }
-                | Operation::AttributedDuplicate { .. }
-                | Operation::RepeatCreation { .. },
-            ) => {}
+            Some(Operation::RepeatCreation { pool_id, sequence }) => {
+                let lifecycle = self.get_lifecycle_mut(pool_id);
+                lifecycle.repetition_sequence = lifecycle.repetition_sequence.max(Some(sequence));
+            }
+            Some(Operation::Attributed { .. } | Operation::AttributedDuplicate { .. }) => {}
             None => {
                 // A timestamp, a kind and a pool id start every record of a newer release.
                 if let Ok((_, _, pool_id)) =
@@ -287,6 +287,13 @@ impl Ledger {
 
     pub fn get_slots(&self, pool_id: &Hash) -> Option<&SlotLedger> {
         Some(&self.pools.get(pool_id)?.slots)
+    }
+
+    /// Returns whether the pool has a complete batch with `prefix`.
+    pub fn has_batch(&self, pool_id: &Hash, prefix: BatchPrefix) -> bool {
+        let mut write_ids =
+            self.get_slots(pool_id).into_iter().flat_map(SlotLedger::iter_write_ids);
+        write_ids.any(|write_id| BatchPrefix::from_write_id(write_id) == prefix)
     }
 
     pub fn get_policies(&self, pool_id: &Hash) -> Option<&PolicyLedger> {
