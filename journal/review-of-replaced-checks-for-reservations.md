@@ -46,7 +46,7 @@ Each stricter rule of the oracle has a test of both outcomes. None has exposed a
 | `RepeatCreation` | The request names the record's pool. The pool exists and the sequence is new, also by the records that the node or a replica has only received. A creation has all other checks | The workload's deletions still name no head, so only unit tests exercise that refusal |
 | `BoundedLinks` | The extra limit applies only to accepted remote links. The region counts as at least the nodes that have been reachable for 20 s | |
 | `sharing.rs` | Four tests, of which that of slow processors is an expected failure. Each must stay below a factor of 1.7 | A change of the random draws may move a case across the bound of 1.2 |
-| `only_the_retry_of_a_cancelled…` | It also asserts what a real unchanged activation awaits | |
+| `only_the_retry_of_a_cancelled…` | It also asserts what a real unchanged activation awaits, before and after the finalization | |
 | `chain_tests.rs` | The version of 878fbf16, with 4 seeds, is restored | |
 | `mtu_black_hole_splits_regions` | `--control` drops no packet, and forbids the warning. A second fleet without MTU probing must warn | |
 

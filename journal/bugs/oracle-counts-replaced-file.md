@@ -5,4 +5,4 @@
 - **Wrong guess.** That the replica had answered with an unsynced repair. It had answered before the flip, with a verified and fsynced file. No protocol excludes damage between an answer and the acknowledgement.
 - **Cause.** The oracle releases a replica that a fault has damaged. Here it found no flipped bit and a durable file, the old one, and then reported that file's deletion.
 - **Fix.** A file that is being deleted does not count if a fault has damaged its replacement. Ignoring every such file would have hidden a node that deletes its only copy.
-- **Test.** `only_damage_of_its_replacement_excuses_the_deletion_of_the_last_durable_file`.
+- **Test.** `only_an_eviction_or_damage_of_its_replacement_excuses_the_deletion_of_the_last_durable_file`.

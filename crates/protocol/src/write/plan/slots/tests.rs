@@ -669,9 +669,22 @@ fn only_the_retry_of_a_cancelled_selection_awaits_it() {
     let write_id = node.push(push.clone()).unwrap().slots.write_id;
     let repetition = node.write(|it| it.confirm_activation(get_id(1))).unwrap().slots;
     assert_eq!((repetition.write_id, repetition.is_foreign_batch), (write_id, true));
-    let activation = node.clone().activate(1, "a", None).unwrap();
-    assert!(activation.is_duplicate);
-    assert_eq!((activation.slots.write_id, activation.slots.is_foreign_batch), (write_id, true));
+    // An unchanged activation awaits its own repetition, or before the finalization the slot's head.
+    for has_rollback_slot in [true, false] {
+        let (requester, guard) = (create_requester("a"), SlotGuard::default());
+        let activation = node.clone().write(|it| {
+            SlotPlanner { has_rollback_slot, ..it }.plan_activation(
+                get_id(1),
+                None,
+                &requester,
+                guard,
+            )
+        });
+        let Plan { is_duplicate, slots, .. } = activation.unwrap();
+        assert!(is_duplicate && slots.write_id.is_some());
+        assert_eq!(slots.write_id == write_id, !has_rollback_slot);
+        assert_eq!(slots.is_foreign_batch, !has_rollback_slot);
+    }
     node.store_records(&deactivation.records);
     assert_eq!(node.deactivate(1, "admin").unwrap().slots.write_id, None);
     let retry = node.push(push).unwrap().slots;
