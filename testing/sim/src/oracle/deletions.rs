@@ -322,18 +322,19 @@ impl World {
         let is_saved = host.disk.files.get(&file.file_id).is_some_and(|it| it.is_durable() && it.is_intact())
                 && process.core.get_transfer_idle_time(&PayloadId(hash)).is_none()
             && !process.observation.unverified_files.contains(&file.file_id)
-            // Deleting this file completes an eviction that `check_eviction` has already accepted.
+            // Deleting this file completes a deletion that `check_eviction` has already accepted.
             && !process.observation.rebase_outputs.contains(&(file, true))
             // After a failed read or fsync, the node may not know that the file is saved.
             && !process.observation.unreadable_blobs.contains(&hash);
         match self.check_eviction(node, process, hash) {
-            Ok(true) => {
-                self.report.eviction_count += 1;
-                self.excuse_eviction(node, hash);
-                let processes = self.get_process(node).into_iter();
-                for (output_file, is_evicted) in
-                    processes.flat_map(|it| &mut it.observation.rebase_outputs)
-                {
+            Ok(is_eviction) => {
+                if is_eviction {
+                    self.report.eviction_count += 1;
+                    self.excuse_eviction(node, hash);
+                }
+                let Some(Process { observation, .. }) = self.get_process(node) else { return };
+                observation.evicted_files.extend(is_eviction.then_some(file.file_id));
+                for (output_file, is_evicted) in &mut observation.rebase_outputs {
                     *is_evicted |= output_file.blob.get_payload().hash == hash;
                 }
             }
@@ -571,5 +572,23 @@ mod tests {
         let deletion = world.oracle.deletions.get_mut(&(pool_id, 0)).unwrap();
         deletion.update_with_attempt(1, |it| it.is_acknowledged = true);
         assert_eq!(list_kept(&mut world).len(), 0);
+    }
+
+    #[test]
+    fn a_node_may_delete_the_output_of_a_rebase_only_if_it_has_deleted_the_unneeded_source() {
+        for (is_source_deleted, expected) in [(true, None), (false, Some(Check::SafeEviction))] {
+            let (mut world, hash) = crate::oracle::errors::tests::create_fleet();
+            world.run_for(Duration::from_secs(30)).unwrap();
+            let file = world.get_process(0).unwrap().get_file(hash).unwrap();
+            world.observe_rebase_start(0, file);
+            // No record needs the blob until the ledger is restored.
+            let ledger = std::mem::take(&mut world.get_process(0).unwrap().observation.ledger);
+            if is_source_deleted {
+                world.observe_file_deletion(0, file);
+            }
+            world.get_process(0).unwrap().observation.ledger = ledger;
+            world.observe_file_deletion(0, file);
+            assert_eq!(world.violation.map(|violation| violation.check), expected);
+        }
     }
 }

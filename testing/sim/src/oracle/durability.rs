@@ -332,7 +332,9 @@ impl World {
             }
         }
         let mut replicas = named_nodes;
-        replicas.retain(|node| subject.is_intact_on(&self.hosts[*node].disk));
+        replicas.retain(|node| {
+            subject.is_intact_on(&self.hosts[*node].disk) && !self.is_evicting_blob(*node, subject)
+        });
         // Of several clones, the acknowledgement does not say which one is the replica.
         let count_clones = |node: usize| {
             self.hosts
@@ -353,6 +355,15 @@ impl World {
                 is_excused: false,
             });
         }
+    }
+
+    /// Returns whether the disk has yet to delete an evicted file that `subject` needs. A later write may
+    /// permit that eviction between a replica's answer and the acknowledgement.
+    fn is_evicting_blob(&self, node: usize, subject: Subject) -> bool {
+        let host = &self.hosts[node];
+        let file_ids = host.process.iter().flat_map(|it| &it.observation.evicted_files);
+        let mut hashes = file_ids.filter_map(|id| host.disk.files.get(id)?.content_hash);
+        hashes.any(|hash| subject.needs_blob(&host.disk.log.ledger, hash))
     }
 
     /// Checks that the node still holds what it was named for. Any replica may be the last one.

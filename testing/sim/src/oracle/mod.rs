@@ -221,8 +221,10 @@ pub(crate) struct Observation {
     lacks_record_space: bool,
     /// The ids of the files that the process has created and not yet found complete.
     unverified_files: BTreeSet<u64>,
-    /// The output file of each running rebase, and whether its payload has been evicted since it started.
+    /// The output file of each running rebase, and whether its payload has been deleted since it started.
     rebase_outputs: Vec<(BlobFile, bool)>,
+    /// The ids of the files that the process has evicted, which the disk may not have deleted yet.
+    evicted_files: BTreeSet<u64>,
     /// When the driver last reported a lack of disk space, and whether that was for a manifest.
     space_request: Option<(Duration, bool)>,
     /// Since when each held link has been retracted, while no write has run on the process.

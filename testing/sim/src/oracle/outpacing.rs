@@ -161,13 +161,11 @@ impl World {
                 if !state.is_job_invalidated {
                     return;
                 }
-                if let Some(deadline) = state.retraction_time.map(|time| time + timeout) {
-                    if result.is_ok() || state.stored_invalidation_time.is_some() {
-                        let onset_end =
-                            *state.first_discard_time.get_or_insert(now) + PAUSE_ONSET_TIME;
-                        state.is_check_due =
-                            state.invalidation_time > Some(deadline.max(onset_end));
-                    }
+                if let Some(deadline) = state.retraction_time.map(|time| time + timeout)
+                    && (result.is_ok() || state.stored_invalidation_time.is_some())
+                {
+                    let onset_end = *state.first_discard_time.get_or_insert(now) + PAUSE_ONSET_TIME;
+                    state.is_check_due = state.invalidation_time > Some(deadline.max(onset_end));
                 }
                 self.discount_job(node, *pool_id, job_start);
             }
