@@ -41,3 +41,19 @@ The median push took 17 to 94% longer, and the median retraction from 8% less to
   attributed to single fixes. All nodes share one disk, so each added fsync counts 1,000 times.
 - An idle node has 15 threads instead of 4. Its CPU time rose from 0.11 to 0.13% of a core, and its traffic stayed at 0.48 KB/s.
 - One earlier run of `2c1a6f82`, with a partition of 20 s, had a push and a retraction of 15 s. That did not recur.
+
+## `fleet-local` after the fixes of release 3e43869e
+
+The same command and method, with `3e43869e` against `0ddad2ff`. Each run drew its own seed, and has 25 writes. All six exited with 0.
+
+| Pair | Commit | Preload and join | Push p50 / maximum | Retraction p50 / maximum | Heal | Idle MB, median | Machine CPU | Wait for the host's CPUs |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `3e43869e` | 160.5 | 1.00 / 1.61 | 0.22 / 1.08 | 1.12 | 23.7 | 3,363 | 7 |
+| 1 | `0ddad2ff` | 178.9 | 0.40 / 1.47 | 0.28 / 1.47 | 1.29 | 25.4 | 3,816 | 44 |
+| 2 | `3e43869e` | 165.1 | 0.64 / 2.56 | 0.23 / 1.43 | 1.19 | 23.9 | 3,412 | 31 |
+| 2 | `0ddad2ff` | 183.3 | 2.31 / 3.37 | 2.25 / 3.09 | 1.24 | 25.2 | 4,070 | 37 |
+| 3 | `3e43869e` | 159.1 | 0.41 / 0.84 | 0.36 / 1.27 | 1.19 | 23.8 | 3,163 | 16 |
+| 3 | `0ddad2ff` | 216.9 | 0.85 / 3.57 | 0.28 / 3.13 | 1.03 | 29.2 | 5,018 | 104 |
+
+The fixes make the join 11 to 36% slower, and the whole run takes 13 to 59% more CPU time. The slowest push is slower in two of three pairs, and the slowest retraction in all three.
+The heal is unchanged. The cost was not attributed to single fixes.
