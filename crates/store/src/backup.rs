@@ -81,12 +81,14 @@ fn read_arriving_blob(path: &Path) -> io::Result<ArrivingBlob> {
 }
 
 impl BackupSource {
-    /// Fails if a block is unreadable, also one of a kept log. The result may repeat records.
+    /// Fails if a block is unreadable, also one of a kept log or of the late records. The result may repeat records.
     pub fn read_records(&self) -> io::Result<Vec<Record>> {
         let path = self.0.join("records.log");
+        // A node's start moves the late records to the log, so they are read before it.
+        let late_records = RecordLog::read_live_late_records(&path)?;
         // A node moves records from the log to a kept one at its start, and back once it has read them.
         let read_kept_logs = || RecordLog::read_live_kept_logs(&path);
-        Ok([read_kept_logs()?, read_live_log(&path)?, read_kept_logs()?].concat())
+        Ok([read_kept_logs()?, read_live_log(&path)?, read_kept_logs()?, late_records].concat())
     }
 
     pub fn read_key_history(&self) -> io::Result<KeyHistory> {

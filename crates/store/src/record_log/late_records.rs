@@ -8,6 +8,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use mergemesh_crdt::Record;
@@ -61,7 +62,34 @@ impl LateRecordFile {
     }
 }
 
+/// Returns the records of the file at `path`, and whether every block was readable, or `None` without a file.
+fn read_late_file(path: &Path, retry_time: Duration) -> io::Result<Option<(Vec<Record>, bool)>> {
+    let (start, mut records) = (Scan { retry_time, ..Scan::default() }, Vec::new());
+    let scan = File::open(path).and_then(|file| {
+        scan_file(&file, start, u64::MAX, |frames| {
+            records.extend(frames.into_iter().map(|(_, record)| record));
+        })
+    });
+    match scan {
+        Ok(scan) => Ok(Some((records, scan.unread_offsets.is_empty()))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(io::Error::new(error.kind(), format!("cannot read {path:?}: {error}"))),
+    }
+}
+
 impl RecordLog {
+    /// Returns the late records of a node that may be running. Fails if a block is unreadable.
+    pub(crate) fn read_live_late_records(log_path: &Path) -> io::Result<Vec<Record>> {
+        let path = log_path.with_extension(EXTENSION);
+        match read_late_file(&path, Duration::ZERO)? {
+            None => Ok(Vec::new()),
+            Some((records, true)) => Ok(records),
+            Some((_, false)) => Err(io::Error::other(format!(
+                "{path:?} has unreadable blocks, which may have a retraction; back up another node"
+            ))),
+        }
+    }
+
     /// Gives `apply_records` the late records of earlier processes, and deletes their file once the log
     /// has all of them. It must follow the replay, and precede [`LateRecordFile::append_records`].
     pub fn recover_late_records(
@@ -69,23 +97,13 @@ impl RecordLog {
         reserve: &Reserve,
         apply_records: impl FnOnce(Vec<Record>),
     ) -> io::Result<()> {
-        let (path, mut records) = (self.path.with_extension(EXTENSION), Vec::new());
-        let start = Scan { retry_time: READ_RETRY_TIME, ..Scan::default() };
-        let scan = File::open(&path).and_then(|file| {
-            scan_file(&file, start, u64::MAX, |frames| {
-                records.extend(frames.into_iter().map(|(_, record)| record));
-            })
-        });
-        let scan = match scan {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result.map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot read {path:?}: {error}"))
-            })?,
+        let path = self.path.with_extension(EXTENSION);
+        let Some((records, is_read)) = read_late_file(&path, READ_RETRY_TIME)? else {
+            return Ok(());
         };
         // After a failed append, the archive keeps the records in memory until a rewrite.
         self.archive.set_pending_frames(&[]);
         let result = self.append_removals(&records, reserve).and_then(|()| {
-            let is_read = scan.unread_offsets.is_empty();
             if is_read {
                 fs::remove_file(&path)
             } else {
@@ -104,6 +122,26 @@ impl RecordLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{BackupSource, read_errors::injection::ReadFault, record_log::write_log};
+
+    #[test]
+    fn a_backup_includes_the_late_records_or_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        let log_path = directory.path().join("records.log");
+        let reserve = Reserve::open(&directory.path().join("reserve")).unwrap();
+        let records = [Record::from_bytes(b"stored"), Record::from_bytes(b"late")];
+        write_log(&log_path, &records[..1]).unwrap();
+        let file = LateRecordFile::new(&log_path);
+        file.append_records(&records[1..], &reserve).unwrap();
+        // The node is appending the next frame.
+        let frame = fs::read(&file.path).unwrap();
+        fs::write(&file.path, [&frame, &frame[..frame.len() - 1]].concat()).unwrap();
+
+        let source = BackupSource(directory.path().into());
+        assert_eq!(source.read_records().unwrap(), records);
+        let _fault = ReadFault::inject(&file.path, 0..1);
+        assert!(source.read_records().unwrap_err().to_string().contains("records.late"));
+    }
 
     #[test]
     fn late_records_survive_a_partial_frame_and_a_failed_log() {
