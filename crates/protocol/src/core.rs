@@ -465,7 +465,7 @@ impl Core {
 
             Message::HoldingRequest(request) => self.handle_holding_request(link, &request),
             Message::HoldingReport(report) => {
-                self.replication.handle_report(context.now, replication_view!(self), link, report)
+                self.replication.handle_report(context, replication_view!(self), link, report)
             }
 
             Message::Prepare { write_id, poll_ms, blobs, guard } => {

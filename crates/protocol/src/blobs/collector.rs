@@ -379,6 +379,11 @@ impl Collector {
         self.pins.is_pinned(pools, payload_id)
     }
 
+    /// Like [`Self::is_pinned`], but a fold does not count.
+    pub fn is_pinned_by_manifest(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
+        self.pins.is_pinned_by_manifest(pools, payload_id)
+    }
+
     /// Like [`Self::is_pinned`], but also true if an existing pool's unread manifest may have the payload.
     pub fn may_be_pinned(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
         self.pins.find_rank(pools, payload_id).max(self.pins.find_unread_rank(pools, payload_id))

@@ -233,6 +233,12 @@ impl PinIndex {
         self.find_rank(pools, payload_id) == Some(Rank::Pin)
     }
 
+    /// Returns whether a read manifest of an existing pool has the payload.
+    pub fn is_pinned_by_manifest(&self, pools: &Pools, payload_id: &PayloadId) -> bool {
+        self.iter_with_sets(pools)
+            .any(|(pins, set)| pins.find_rank(set, payload_id, false) == Some(Rank::Pin))
+    }
+
     /// A fold does not count, since no command ends the alarm for a payload that an earlier release has evicted.
     pub fn is_pinned_in_pool(&self, pool_id: &Hash, set: &OrSet, payload_id: &PayloadId) -> bool {
         self.pools.get(pool_id).and_then(|pins| pins.find_rank(set, payload_id, false))

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use mergemesh_crdt::{FleetFact, Operation, Record};
+use mergemesh_crdt::{Ancestry, BaseOrigin, FleetFact, Operation, PoolDefinition, Record};
 use mergemesh_types::{BlobFile, BlobRef, Hash, StoredBlob, StoredForm};
 
 use super::staleness_tests::Fixture;
 use crate::{
-    ChunkSet, DecodeFailure, Effect, Event, LinkId, Message, RebaseCause, ReplicaStatus,
-    RestoredState,
-    test_support::{self, create_add_record, create_pool_record, create_retraction_record},
-    wire::{Availability, LeasedBlob},
+    ChunkSet, DecodeFailure, Effect, Event, LinkId, MIN_PROTOCOL_VERSION, Message,
+    PROTOCOL_VERSION, RebaseCause, ReplicaStatus, RestoredState,
+    test_support::{
+        self, create_add_record, create_pool_record, create_retraction_record, create_slot_records,
+    },
+    wire::{Availability, HolderStatus, HoldingPurpose, HoldingReport, ItemSet, LeasedBlob},
 };
 
 const BASE: BlobRef = BlobRef { hash: Hash([1; 32]), size: 9000 };
@@ -425,4 +427,57 @@ fn a_malformed_form_is_fetched_only_twice() {
     assert_eq!(fetch_count, 2);
     let idle_time = node.fixture.core.get_transfer_idle_time(&PAYLOAD.get_payload_id());
     assert!(idle_time > Some(Duration::from_secs(20)), "{idle_time:?}");
+}
+
+#[test]
+fn a_complete_file_of_the_previous_release_is_a_copy_only_of_a_folded_payload() {
+    let (source_id, mut records) = (create_pool_record(BASE).0, create_records(&[]));
+    for payload in [PAYLOAD, LINK] {
+        let known = test_support::create_records(&records);
+        records.extend(create_slot_records(known.get_pools(), source_id, &[("run", payload)]));
+    }
+    let definition =
+        PoolDefinition { name: "round-2".into(), recipe: Vec::new(), base: BASE, generation: 0 };
+    let ancestry = Ancestry {
+        pool_id: definition.compute_pool_id(),
+        source_id,
+        set_digest: Hash([9; 32]),
+        base_origin: BaseOrigin::Fold,
+        folded: vec![(PAYLOAD.hash, 0)],
+    };
+    let fold = [Operation::SetAncestry(ancestry), Operation::CreatePool(definition)];
+    records.extend(fold.map(|operation| Record::new(0, &operation)));
+
+    let durable_files = vec![BASE_FILE, LINK_FILE, CANONICAL_FILE];
+    for (wire_version, unconfirmed_file, missing_chunk, expected) in [
+        (MIN_PROTOCOL_VERSION, CANONICAL_FILE, None, true),
+        (MIN_PROTOCOL_VERSION, CANONICAL_FILE, Some(0), false),
+        (MIN_PROTOCOL_VERSION, LINK_FILE, None, false),
+        (PROTOCOL_VERSION, CANONICAL_FILE, None, false),
+    ] {
+        let (records, durable_files) = (records.clone(), durable_files.clone());
+        let confirmed_files = durable_files.iter().filter(|file| **file != unconfirmed_file);
+        let report = HoldingReport {
+            purpose: HoldingPurpose::Handover,
+            status: HolderStatus::Accepting,
+            confirmed: ItemSet {
+                record_indexes: (0..records.len() as u32).collect(),
+                payload_ids: confirmed_files.map(|file| file.blob.get_payload_id()).collect(),
+            },
+            missing_chunks: vec![(
+                unconfirmed_file.blob.get_name(),
+                ChunkSet::from_iter(missing_chunk),
+            )],
+        };
+        let mut node = Node::new(RestoredState { records, durable_files, ..Default::default() });
+        node.run_for(10);
+        node.send_event(Event::HandoverStarted);
+        for index in 1..=3 {
+            node.fixture.core.context.previous_wire_links.add_link(LinkId(index), wire_version);
+            node.fixture.receive_message(index, Message::HoldingReport(report.clone()));
+        }
+        node.run_for(1);
+        let is_finished = node.fixture.core.is_handover_finished();
+        assert_eq!(is_finished, expected, "wire_version: {wire_version}, {report:?}");
+    }
 }

@@ -66,6 +66,13 @@ impl<'a> ReplicationView<'a> {
             || self.collector.may_be_pinned(pools, payload_id)
     }
 
+    /// Returns whether the previous release needs the blob, without which it confirms none in a handover.
+    fn is_needed_by_previous_release(&self, payload_id: &PayloadId) -> bool {
+        let pools = self.records.get_pools();
+        pools.get_blob_use(payload_id) >= BlobUse::Kept
+            || self.collector.is_pinned_by_manifest(pools, payload_id)
+    }
+
     fn count_records(&self) -> u32 {
         self.records.get_stored().get_count() as u32
     }
@@ -240,11 +247,12 @@ impl Replication {
 
     pub fn handle_report(
         &mut self,
-        now: Duration,
+        context: &Context,
         view: ReplicationView,
         link: LinkId,
-        report: HoldingReport,
+        mut report: HoldingReport,
     ) {
+        let now = context.now;
         if report.purpose == HoldingPurpose::SecondRegion {
             self.region_gaps
                 .iter_mut()
@@ -252,6 +260,13 @@ impl Replication {
         } else if let Some((handover, state)) =
             self.handover.as_mut().zip(view.peers.get_links().get_link(link))
         {
+            // That release reports its complete file of a folded payload only as missing no chunk.
+            if context.previous_wire_links.contains_link(link) {
+                let complete_ids = (report.missing_chunks.iter())
+                    .filter_map(|(name, chunks)| chunks.is_empty().then_some(name.payload_id));
+                let copied_ids = complete_ids.filter(|id| !view.is_needed_by_previous_release(id));
+                report.confirmed.payload_ids.extend(copied_ids);
+            }
             handover.handle_report(now, view, link, state.get_peer().node_id, report);
         }
     }
