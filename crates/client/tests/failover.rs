@@ -342,6 +342,17 @@ async fn says_what_to_upgrade_if_a_node_lacks_a_route() {
 }
 
 #[tokio::test]
+async fn says_what_to_upgrade_if_a_node_lacks_a_parameter() {
+    let error = ApiError::new(ErrorCode::InvalidParameter, "invalid query: unknown field `head`");
+    let response = (StatusCode::BAD_REQUEST, Json(ErrorResponse { error })).into_response();
+    let server = start_server([response]).await;
+    let client = create_client(&[&server.url], Duration::from_secs(30));
+    let message = client.get_policy(&get_pool()).await.unwrap_err().to_string();
+    assert!(message.contains("upgrade the nodes"), "{message}");
+    assert_eq!(server.requests.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn a_write_outlasts_the_idle_timeout_while_the_node_reports_a_running_write() {
     for running_write_count in [0, 1] {
         let status = serde_json::json!({
