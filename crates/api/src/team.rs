@@ -22,7 +22,8 @@ pub struct TeamPlan {
     /// At most 5,000, the live ones first, and then those whose payloads the node holds.
     #[schema(value_type = Vec<String>)]
     pub contribution_ids: Vec<Hash>,
-    /// The heads of their live slots. A deactivation leaves out a slot whose head has changed.
+    /// The heads of their live slots. If a listed contribution is live in a slot with another head, an
+    /// admin's deactivation gives `conflict`, and the team's leaves that slot out.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub heads: Vec<Hash>,

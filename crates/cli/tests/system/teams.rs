@@ -124,6 +124,25 @@ fn an_admins_deactivation_lists_a_shared_contribution_that_is_not_live_as_kept()
 }
 
 #[test]
+fn an_admins_deactivation_reports_writes_that_follow_its_plan() {
+    let cluster = TestCluster::start_with_pool();
+    let (path, id) =
+        ("/v1/pools/chat/teams/a/deactivate", cluster.push_as_team("a", 2.0, "--stage"));
+    let send_plan =
+        |plan: &Value| send_request(cluster.build_request(0, &format!("POST {path}")).json(plan));
+    let plan = cluster.get_json(0, path);
+    run_command(&mut cluster.build_team_command("a", &format!("activate chat {id}")));
+    let (status, response) = send_plan(&plan);
+    assert_eq!(status, 409, "{response}");
+    assert_eq!(cluster.run_json("deactivate chat --team a")["contribution_ids"], json!([id]));
+
+    let shared_id = cluster.push_as_team("a", 3.0, "--stage");
+    let plan = cluster.get_json(0, path);
+    cluster.push_as_team("b", 3.0, "--stage");
+    assert_eq!(send_plan(&plan).1["kept_ids"], json!([shared_id]));
+}
+
+#[test]
 fn a_delayed_request_affects_no_later_write_of_the_team() {
     let cluster = TestCluster::start_with_pool();
     let send_plan = |action: &str, plan: &Value| {

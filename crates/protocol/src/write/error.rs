@@ -167,6 +167,7 @@ impl WriteError {
                         | SlotError::UnobservedDeactivation { .. }
                         | SlotError::UnobservedRollback
                         | SlotError::UnobservedRepetition { .. }
+                        | SlotError::UnobservedActivation { .. }
                         | SlotError::Replaced { .. }
                         | SlotError::AmbiguousReplacement { .. }
                         | SlotError::SlotNotObserved { .. }
@@ -326,6 +327,10 @@ pub enum SlotError {
         "a duplicate push or activation of contribution {contribution_id} has followed this request's read of its slot; nothing was changed, so repeat the command if it still applies"
     )]
     UnobservedRepetition { contribution_id: Hash },
+    #[error(
+        "contribution {contribution_id} is live through a write that this request has not observed; nothing was changed, so repeat the command if it still applies, after `pool policy --block` if the team keeps writing"
+    )]
+    UnobservedActivation { contribution_id: Hash },
     #[error("the slot of contribution {contribution_id} now has {}; nothing was changed",
         .head_contribution_id.map_or("no contribution".to_owned(), |id| format!("contribution {id}")))]
     Replaced { contribution_id: Hash, head_contribution_id: Option<Hash> },

@@ -215,6 +215,19 @@ impl World {
                     it.content.is_repetition() && heads.contains(&it.content.observed_head)
                 })
             }
+            SlotError::UnobservedActivation { contribution_id: id } => {
+                let WriteRequest::DeactivateTeam(removal) = request else { return false };
+                let has_unobserved_head = slots.is_some_and(|slots| {
+                    slots.list_selecting_slots(*id).into_iter().any(|slot| {
+                        let head_id = slots.get_head(slot).map(|write| write.id);
+                        let head_id = head_id.unwrap_or_else(|| slot.compute_initial_head());
+                        slot.team == removal.team && !removal.heads.contains(&head_id)
+                    })
+                });
+                removal.requester.is_admin
+                    && removal.contribution_ids.contains(id)
+                    && has_unobserved_head
+            }
             SlotError::UnobservedRollback => {
                 let slot = SlotKey::for_rollbacks();
                 let last_id = slots.and_then(|slots| slots.get_head(&slot)).map(|write| write.id);

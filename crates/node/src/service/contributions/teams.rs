@@ -168,7 +168,7 @@ impl Node {
         let request = TeamRequest {
             pool_id,
             team: team.clone(),
-            contribution_ids: ids.iter().copied().chain(plan.inactive_ids).collect(),
+            contribution_ids: ids.iter().chain(&plan.inactive_ids).copied().collect(),
             // The write id covers the heads, and no slot has the request id as its head.
             heads: plan.heads.into_iter().chain(request_id).collect(),
             requester: create_requester(principal),
@@ -198,10 +198,10 @@ impl Node {
                         set.get_status(id) != Some(Status::Live) && !is_unrestricted(id)
                     }
                 };
-                (
-                    ids.into_iter().partition::<Vec<_>, _>(is_removed),
-                    set.count_live_slots(&team) as u64,
-                )
+                let (removed_ids, mut kept_ids): (Vec<_>, Vec<_>) =
+                    ids.into_iter().partition(is_removed);
+                kept_ids.extend(plan.inactive_ids.iter().filter(|id| !is_removed(id)));
+                ((removed_ids, kept_ids), set.count_live_slots(&team) as u64)
             })?;
         kept_ids.extend(plan.shared_ids);
         let retracted_ids = if action == TeamAction::Retract { &contribution_ids[..] } else { &[] };

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use mergemesh_crdt::{Membership, Operation, SlotAction, Status};
+use mergemesh_crdt::{Membership, Operation, RestrictionId, SlotAction, SlotWrite, Status};
 use mergemesh_types::Hash;
 
 use super::{INACTIVE, SlotPlanner, compute_write_id};
@@ -28,6 +28,23 @@ impl SlotPlanner<'_> {
         }
         let ids = contribution_ids.iter().copied();
         Ok(ids.filter(|id| self.set.is_sole_owner(id, team)).collect())
+    }
+
+    /// Fails if `request` cannot apply the deselection `write`, and no earlier attempt has restricted its
+    /// payload. Such a restriction would have prevented a team's activation, so the request must not skip it.
+    fn check_activations(
+        &self,
+        write: &SlotWrite,
+        write_id: Hash,
+        request: &TeamRequest,
+    ) -> Result<(), SlotError> {
+        let contribution_id = write.contribution_id;
+        let restriction_id = RestrictionId::Request(write_id.get_prefix());
+        let is_retry = (self.set.get_tag(&contribution_id))
+            .is_some_and(|tag| self.set.has_restriction(&tag.payload_hash, restriction_id));
+        (is_retry || request.heads.contains(&write.observed_head))
+            .then_some(())
+            .ok_or(SlotError::UnobservedActivation { contribution_id })
     }
 
     /// Empties the team's live slots of the requested contributions, unless an earlier attempt has. It
@@ -65,9 +82,13 @@ impl SlotPlanner<'_> {
                 ))
             }));
         }
+        let is_restricting = request.requester.is_admin && !is_retracting;
         // Nothing refuses a retraction, and an earlier attempt may have written the shared batch.
         if !is_retracting && batches[1].is_none() {
             writes.iter().try_for_each(|it| self.check_repetitions(&it.slot, &request.heads))?;
+            if is_restricting {
+                writes.iter().try_for_each(|it| self.check_activations(it, write_id, request))?;
+            }
         }
         writes.retain(|write| {
             request.heads.contains(&write.observed_head)
@@ -84,7 +105,6 @@ impl SlotPlanner<'_> {
         }
         let inactive_ids = ids.iter().filter(|id| set.get_status(id) < Some(Status::Live));
         let restricted_ids = writes.iter().map(|write| &write.contribution_id).chain(inactive_ids);
-        let is_restricting = request.requester.is_admin && !is_retracting;
         let tags = restricted_ids.filter(|_| is_restricting).filter_map(|id| set.get_tag(id));
         for payload_hash in BTreeSet::from_iter(tags.map(|tag| tag.payload_hash)) {
             self.add_restriction(payload_hash, write_id, (!writes.is_empty()).then_some(write_id));

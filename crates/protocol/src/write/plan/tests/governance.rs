@@ -109,6 +109,63 @@ fn an_admins_deactivation_of_a_team_restricts_after_the_teams_equal_request() {
     assert_eq!(is_restricted, [false, true]);
 }
 
+/// Returns an admin's request for all contributions of the team `vision`, with their current heads.
+fn read_team_request(node: &Node, pool_id: Hash) -> TeamRequest {
+    let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+    let contribution_ids = BTreeSet::from_iter(set.iter_tags(None).map(|(id, _)| *id));
+    let memberships = contribution_ids.iter().flat_map(|id| set.list_memberships(id));
+    let heads = memberships.filter(|own| own.is_live()).map(|own| set.get_slot_head(&own.slot));
+    let (heads, requester) = (heads.collect(), create_requester("admin"));
+    TeamRequest { pool_id, team: "vision".into(), contribution_ids, heads, requester }
+}
+
+fn commit_activation(node: &mut Node, pool_id: Hash, contribution_id: Hash, team: &str) {
+    let (requester, guard) = (create_requester(team), SlotGuard::default());
+    let weight = Some(0.5.try_into().unwrap());
+    commit_write(
+        node,
+        WriteRequest::Activate { pool_id, contribution_id, weight, requester, guard },
+    );
+}
+
+#[test]
+fn an_admins_team_removal_keeps_no_contribution_that_was_activated_after_its_read() {
+    for index in 0..3 {
+        for is_retraction in [false, true] {
+            let (mut node, pool_id) = create_finalized_node();
+            // A staged, a replaced and a live contribution.
+            let contribution_id =
+                [(2, true), (3, false), (4, false)].map(|(payload, is_staged)| {
+                    commit_slot_push(&mut node, pool_id, payload, is_staged)
+                })[index];
+            let request = read_team_request(&node, pool_id);
+            commit_activation(&mut node, pool_id, contribution_id, "vision");
+            if is_retraction {
+                commit_write(&mut node, WriteRequest::RetractTeam(request));
+            } else {
+                let error = node.plan_write(&WriteRequest::DeactivateTeam(request)).err();
+                assert_eq!(error, Some(SlotError::UnobservedActivation { contribution_id }.into()));
+                let repeated = read_team_request(&node, pool_id);
+                commit_write(&mut node, WriteRequest::DeactivateTeam(repeated));
+            }
+            let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+            assert_eq!(set.get_live_count(), 0);
+        }
+    }
+}
+
+#[test]
+fn the_retry_of_a_team_deactivation_without_a_batch_keeps_an_admins_later_activation() {
+    let (mut node, pool_id) = create_finalized_node();
+    let id = commit_slot_push(&mut node, pool_id, 2, true);
+    let request = WriteRequest::DeactivateTeam(read_team_request(&node, pool_id));
+    commit_write(&mut node, request.clone());
+    commit_activation(&mut node, pool_id, id, "admin");
+    commit_write(&mut node, request);
+    let set = &node.records.get_pools().get_pool(&pool_id).unwrap().contributions;
+    assert_eq!(set.get_status(&id), Some(mergemesh_crdt::Status::Live));
+}
+
 #[test]
 fn a_frozen_pool_confirms_a_repeated_deactivation_without_a_new_record() {
     let mut node = create_node(&[]);
@@ -192,7 +249,7 @@ fn every_removal_but_a_retraction_leases_the_base_unless_it_is_lost() {
     for request in [
         create_retraction(pool_id, id, "admin"),
         create_deactivation(pool_id, id, "admin", SlotGuard::default()),
-        create_team_deactivation(pool_id, id),
+        WriteRequest::DeactivateTeam(read_team_request(&node, pool_id)),
         WriteRequest::Unpin { pool_id, name, set_digest: None, revision: None, head: None },
     ] {
         let plan = node.plan_write(&request).unwrap();
