@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import itertools
 from typing import TYPE_CHECKING, Any
 
 from history_types import Entry
@@ -14,12 +15,25 @@ if TYPE_CHECKING:
 REFUSAL_TIMEOUT = 6
 # A follower compares with one other URL every 10 s, and leaves a lagging node after 5 s. 5 s are for the pull.
 COMPARISON_INTERVAL, FAILOVER_TIME = 10, 10
-SELECTING_KINDS = ("push", "activate", "confirm")
+SELECTING_KINDS = ("push", "activate")
 
 
 def list_winners(counts: list[int], has_writes: list[bool]) -> list[int]:
     """Returns the sides that may win: the one with the higher count, or either on a tie, unless only one has written."""
     return [side for side in (0, 1) if (counts[side], has_writes[side]) >= (counts[1 - side], has_writes[1 - side])]
+
+
+def list_slot_winners(kinds: list[list[str]]) -> list[int]:
+    """Returns the sides that may win a slot, from the kinds of their writes. A duplicate (`confirm`) decides only a tie."""
+    counts = [sum(kind in SELECTING_KINDS for kind in side) for side in kinds]
+    suffixes = [set(itertools.takewhile(lambda kind: kind not in SELECTING_KINDS, reversed(side))) for side in kinds]
+    for side in (0, 1):
+        if counts[0] == counts[1] and suffixes[side] == {"confirm"}:
+            if "rollback" in suffixes[1 - side]:
+                return [1 - side]
+            if "confirm" not in suffixes[1 - side]:
+                return [side]
+    return list_winners(counts, list(map(bool, kinds)))
 
 
 def check_conflict(checker: Checker, entry: Entry) -> None:
@@ -46,10 +60,10 @@ def check_conflict(checker: Checker, entry: Entry) -> None:
     slot_winners = []
     for slot, final in enumerate(state["latest"]):
         writes = [[write for write in side if slot in write["slots"]] for side in sides]
-        counts = [sum(write["kind"] in SELECTING_KINDS for write in side) for side in writes]
+        kinds = [[write["kind"] for write in side] for side in writes]
         values = [get_value(side[-1] if side else None, slot) for side in writes]
-        winners = [side for side in list_winners(counts, list(map(bool, writes))) if values[side] == final]
-        detail = f"slot {slot}: {[[write['kind'] for write in side] for side in writes]} give {values}, served {final}"
+        winners = [side for side in list_slot_winners(kinds) if values[side] == final]
+        detail = f"slot {slot}: {kinds} give {values}, served {final}"
         checker.check(
             "D51 W15", winners, "the side with more pushes and activations has not won the slot", summary, detail
         )
