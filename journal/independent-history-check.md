@@ -16,8 +16,12 @@ the loss of every pool after read errors, an eviction by a refused push, and bac
 |---|---|---|---|---|---|---|
 | ea000191 | 23 | 8,839 | 503 | 21,844 | 503,528 | Three histories had a wait that succeeds for a lost write, and one the eviction below. No loss, divergence or crash |
 | 3b37f70e, seed 31, without `full-disks` | 6 | 1,702 | 128 | 5,107 | 100,422 | None |
+| 40fac922 with the next fix of `deactivate --team`, seed 52903, `conflicts` and `default` | 2 | 1,317 | 42 | 2,477 | 76,340 | [A missing `conflict` flag](bugs/reselection-hides-weight-conflict.md), and the checker's count of duplicates below |
 
-## A changed check
+## Changed checks
 
 `full-disks` with seed 1 blamed an invalid push for an eviction. The node's log has that eviction directly after a rebase, 15 s after a start, so it was the headroom's. The scenario now waits 30 s before its invalid pushes.
 A second reader found it as strict: the promise is about refused pushes, the comparison is unchanged, and 3e43869e still fails it.
+
+`conflicts` counted a duplicate as a push, so it required a duplicate and a push to beat one push. [A duplicate now ranks below a push](bugs/duplicate-push-undoes-simultaneous-rollback.md), so that is a tie.
+On a tie, the check now requires duplicates to beat a deactivation and to lose against a rollback.

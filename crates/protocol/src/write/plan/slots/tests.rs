@@ -569,6 +569,26 @@ fn concurrent_weights_are_a_conflict_until_an_activation() {
 }
 
 #[test]
+#[should_panic(expected = "the lost weight is not listed as a conflict")]
+fn a_concurrent_weight_is_a_conflict_after_the_winner_has_reselected_the_contribution() {
+    let mut node = Node::new();
+    node.push(create_run_push(1)).unwrap();
+    let lost = node.clone().activate(1, "a", create_weight(0.5)).unwrap();
+    [2, 3].into_iter().for_each(|payload| _ = node.push(create_run_push(payload)).unwrap());
+    let mut observer = node.clone();
+    observer.store_records(&lost.records);
+    let [concurrent, later] =
+        [&mut node, &mut observer].map(|node| node.activate(1, "a", create_weight(1.0)).unwrap());
+    node.store_records(&lost.records);
+    assert!(!observer.get_set().has_weight_conflict(&get_id(1)));
+    assert!(
+        node.get_set().has_weight_conflict(&get_id(1)),
+        "the lost weight is not listed as a conflict (equal records: {})",
+        concurrent.records == later.records
+    );
+}
+
+#[test]
 fn a_delayed_activation_of_a_staged_replacement_undoes_no_write_to_its_new_slot() {
     let mut node = Node::new();
     node.push_plain(1, "a");
