@@ -17,6 +17,7 @@ the loss of every pool after read errors, an eviction by a refused push, and bac
 | ea000191 | 23 | 8,839 | 503 | 21,844 | 503,528 | Three histories had a wait that succeeds for a lost write, and one the eviction below. No loss, divergence or crash |
 | 3b37f70e, seed 31, without `full-disks` | 6 | 1,702 | 128 | 5,107 | 100,422 | None |
 | 40fac922 with the next fix of `deactivate --team`, seed 52903, `conflicts` and `default` | 2 | 1,317 | 42 | 2,477 | 76,340 | [A missing `conflict` flag](bugs/reselection-hides-weight-conflict.md), and the checker's count of duplicates below |
+| The same, `conflicts` with seed 52904 | 1 | 143 | 31 | 544 | 13,485 | Only the checker's two other errors below |
 
 ## Changed checks
 
@@ -25,3 +26,7 @@ A second reader found it as strict: the promise is about refused pushes, the com
 
 `conflicts` counted a duplicate as a push, so it required a duplicate and a push to beat one push. [A duplicate now ranks below a push](bugs/duplicate-push-undoes-simultaneous-rollback.md), so that is a tie.
 On a tie, the check now requires duplicates to beat a deactivation and to lose against a rollback.
+
+It also required the wait of a rollback to succeed if that had won its own slots, and to fail if the other side had changed another slot. Where both apply, [the manual](../docs/reference/versions.md) has the second.
+
+It expected the next revision from a `--resubmit` on the other side of a partition than the retraction, which promise 34 excludes. If a network fault overlaps them, it now checks that push as one of the previous revision.

@@ -21,7 +21,7 @@ from blake3 import blake3
 from check_scenarios import check_scenarios
 from corrupt_scenarios import SCENARIO_CORRUPTIONS
 from history_types import Entry, Weights
-from history_workload import Workload, compute_set_digest, get_data_hash
+from history_workload import Workload, compute_contribution_id, compute_set_digest, get_data_hash
 
 NETWORK_FAULTS = {"split", "isolate", "one_way", "non_transitive", "drop_payloads"}
 DISK_FAULTS = {"old_disk", "empty_disk", "churn"}
@@ -103,6 +103,8 @@ class Checker:
             if entry["node_id"] and entry["node"] != self.clone_node:
                 self.node_indexes[entry["node_id"]] = entry["node"]
         self.writes = [command for command in self.by_type["command"] if "operation" in command]
+        for command in self.writes:
+            self.correct_revision(command)
         self.pushes, self.retractions, self.candidate_weights = (
             collections.defaultdict(list),
             collections.defaultdict(list),
@@ -146,6 +148,25 @@ class Checker:
                 promise,
                 title + " (before finalization)" * ((entry or {}).get("time", self.end) < self.finalization_time),
             ].append((entry or {}, detail))
+
+    def correct_revision(self, command: Entry) -> None:
+        """Promise 34 needs the retraction at the entry node. Across a cut, `--resubmit` repeats the previous revision."""
+        operation, body = command["operation"], command["body"]
+        if not (operation.get("resubmit") and body and body["revision"] == operation["revision"] - 1):
+            return
+        previous_id = compute_contribution_id(operation["payload_hash"], body["revision"])
+        retractions = [
+            other
+            for other in self.writes
+            if (other["pool"], other["operation"]["kind"], other["operation"].get("id"))
+            == (command["pool"], "retract", previous_id)
+            and is_saved(other)
+            and other["time"] <= command["start"]
+        ]
+        if retractions and all(
+            self.list_faults(other["start"], command["time"], NETWORK_FAULTS) for other in retractions
+        ):
+            operation |= {"id": previous_id, "revision": body["revision"]}
 
     def list_faults(
         self,

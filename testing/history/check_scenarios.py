@@ -162,7 +162,13 @@ def check_conflict(checker: Checker, entry: Entry) -> None:
             has_retraction = any(
                 other["latest"][slot] and other["latest"][slot][0] in retracted for slot in slots for other in writes
             )
-            has_won = not has_retraction and all(slot_winners[slot] == [side] for slot in write["slots"])
+            has_changed_slot = kind == "rollback" and any(
+                winners == [1 - side] and get_value(write, slot) != state["latest"][slot]
+                for slot, winners in enumerate(slot_winners)
+            )
+            has_won = not (has_retraction or has_changed_slot) and all(
+                slot_winners[slot] == [side] for slot in write["slots"]
+            )
             checker.check("W18", is_success or not has_won, f"the wait of a {kind} that has won fails", summary, detail)
             for slot in slots if is_success and not has_lost else []:
                 allowed = [
@@ -181,13 +187,9 @@ def check_conflict(checker: Checker, entry: Entry) -> None:
                     f"{detail}, probes {probes}",
                 )
             if kind == "rollback" and is_success and not has_lost:
-                is_changed = any(
-                    winners == [1 - side] and get_value(write, slot) != state["latest"][slot]
-                    for slot, winners in enumerate(slot_winners)
-                )
                 checker.check(
                     "W18",
-                    not is_changed,
+                    not has_changed_slot,
                     "a rollback's wait succeeds although the other side has changed a slot that it left as it was",
                     summary,
                     detail,
