@@ -1,7 +1,7 @@
 """A team that fills a version's keys makes the evaluator's failing score `too_large`, and promotes the version.
 
 Promise: a policy's `--require` keeps a failing version out of a channel (promise 66), and audit.md: "If another team has
-set a key, that value stays, and the new one is stored as `KEY!TEAM`".
+set a key, that value stays, and the new one is listed as `KEY!TEAM`".
 Trigger: the policy requires `accuracy>=0.9`. `research` annotates its version with `accuracy=0.99` and 1,023 other keys.
 The team `evaluation` then annotates it with `accuracy=0.2`, and `research` promotes it.
 Expected: the failing score is stored, and the promotion is `forbidden`, as in release 3e43869e.

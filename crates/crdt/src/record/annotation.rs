@@ -18,7 +18,22 @@ impl Annotation {
     /// No client's key has it.
     const TEAM_SEPARATOR: char = '!';
 
-    /// Returns the key under which `team` has its own value of another team's `key`.
+    /// Returns the key under which a record has its team's value of another team's `key`. It omits the
+    /// team's name, so that the largest request fits in one record.
+    pub fn qualify_stored_key(key: &str) -> String {
+        Self::qualify_key(key, "")
+    }
+
+    /// Returns the values, with the team's name in each qualified key.
+    pub fn into_listed_values(self) -> BTreeMap<String, String> {
+        let format_key = |key: String| match key.strip_suffix(Self::TEAM_SEPARATOR) {
+            Some(key) => Self::qualify_key(key, &self.team),
+            None => key,
+        };
+        self.values.into_iter().map(|(key, value)| (format_key(key), value)).collect()
+    }
+
+    /// Returns the key under which a listing has the value of `team` for another team's `key`.
     pub fn qualify_key(key: &str, team: &str) -> String {
         format!("{key}{}{team}", Self::TEAM_SEPARATOR)
     }

@@ -142,7 +142,8 @@ fn describe_target(operation: Operation) -> AuditTarget {
         }
         Operation::Promote(promotion) => return describe_promotion(promotion),
         Operation::Annotate(annotation) => {
-            let (set_digest, annotations) = (annotation.set_digest, annotation.values);
+            let (set_digest, annotations) =
+                (annotation.set_digest, annotation.into_listed_values());
             let description = format!("{set_digest:.12} {}", format_annotations(&annotations));
             return AuditTarget {
                 description,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mergemesh_crdt::{Annotation, AnnotationEntry, AnnotationSet, Operation};
+use mergemesh_crdt::{Annotation, AnnotationEntry, AnnotationSet, Operation, Record};
 
 use super::{Plan, Planner, pools::limit_record_size};
 use crate::write::{
@@ -39,7 +39,7 @@ fn qualify_values(
             return Err(AnnotationError::AdminKey { key, value, team });
         } else if team != requester.team {
             values.remove(&key);
-            values.insert(Annotation::qualify_key(&key, &requester.team), own_value.clone());
+            values.insert(Annotation::qualify_stored_key(&key), own_value.clone());
         }
     }
     // Concurrent writes can exceed the limit together, so only a set of keys that grows is limited.
@@ -75,12 +75,17 @@ impl Planner<'_> {
             team: request.requester.team.clone(),
             values: request.values.clone(),
         };
-        let is_attempt = |write: &Annotation| write.unqualify_keys() == annotation;
-        let attempt = annotations.iter_writes(&set_digest).find(|(_, write)| is_attempt(write));
+        // An admin's token may have the name of a team, whose equal write sets other registers.
+        let is_attempt = |(record, write): &(&Record, Annotation)| {
+            write.unqualify_keys() == annotation
+                && (record.decode_attribution().flatten())
+                    .is_none_or(|it| it.author.is_admin == request.requester.is_admin)
+        };
+        let attempt = annotations.iter_writes(&set_digest).find(is_attempt);
         plan.is_duplicate = attempt.is_some();
         // The later writes come along, so that a sole survivor does not go back to this one.
         let later = (annotations.iter_writes(&set_digest))
-            .take_while(|(_, write)| write.sequence > observed_sequence && !is_attempt(write));
+            .take_while(|it| it.1.sequence > observed_sequence && !is_attempt(it));
         plan.records.extend(limit_record_size(later.map(|(record, _)| record.clone())));
         plan.records.push(match attempt {
             Some((record, _)) => record.clone(),

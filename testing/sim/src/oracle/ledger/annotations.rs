@@ -23,15 +23,15 @@ struct KeyWrite {
     team: String,
 }
 
-/// Removes only the suffix of `team`, so that a key with another team's matches no request.
-fn strip_team_suffix<'a>(key: &'a str, team: &str) -> &'a str {
-    key.strip_suffix(&format!("!{team}")).unwrap_or(key)
+/// Removes only the suffix `!`, which stands for the record's team. A key with another matches no request.
+fn strip_team_suffix(key: &str) -> &str {
+    key.strip_suffix('!').unwrap_or(key)
 }
 
 /// Returns `annotation` with the keys that its client has sent.
 pub(crate) fn strip_team_suffixes(annotation: &Annotation) -> Annotation {
     let values = (annotation.values.iter())
-        .map(|(key, value)| (strip_team_suffix(key, &annotation.team).to_owned(), value.clone()));
+        .map(|(key, value)| (strip_team_suffix(key).to_owned(), value.clone()));
     Annotation { values: values.collect(), ..annotation.clone() }
 }
 
@@ -52,7 +52,7 @@ impl AnnotationLedger {
         self.hashes.insert(hash_annotation(&strip_team_suffixes(&annotation)));
         let Annotation { pool_id, set_digest, sequence, team, values } = annotation;
         for (stored_key, value) in values {
-            let key = strip_team_suffix(&stored_key, &team);
+            let key = strip_team_suffix(&stored_key);
             let is_qualified = key != stored_key;
             let write = KeyWrite { sequence, is_qualified, value, team: team.clone() };
             self.writes.entry((pool_id, set_digest, key.to_owned())).or_default().insert(write);
@@ -128,13 +128,13 @@ mod tests {
         ledger.apply_annotation(create_annotation("a", 0, "score"));
         let request = create_request("b", 1, "score");
         for (key, is_origin, is_expected) in
-            [("score!b", true, true), ("score!a", false, true), ("score", true, false)]
+            [("score!", true, true), ("score!a", false, true), ("score", true, false)]
         {
             let annotation = create_annotation("b", 1, key);
             assert_eq!(strip_team_suffixes(&annotation) == derive_annotation(&request), is_origin);
             assert_eq!(ledger.has_expected_keys(&request, &annotation), is_expected);
         }
-        ledger.apply_annotation(create_annotation("b", 2, "score!b"));
+        ledger.apply_annotation(create_annotation("b", 2, "score!"));
         let conflicts = [("c", 0), ("c", 1), ("b", 1), ("b", 3)]
             .map(|(team, sequence)| ledger.has_conflict(&create_request(team, sequence, "score")));
         assert_eq!(conflicts, [true, false, true, false]);

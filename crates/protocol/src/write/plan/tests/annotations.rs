@@ -90,11 +90,19 @@ fn a_promotion_needs_its_own_requirements_and_a_teams_needs_the_policys() {
 fn annotate_version(
     node: &mut Node,
     pool_id: Hash,
-    (team, is_admin): (&str, bool),
+    author: (&str, bool),
     pair: &str,
 ) -> Result<WriteRequest, WriteError> {
-    let annotations = &node.records.get_pools().get_pool(&pool_id).unwrap().annotations;
-    let mut request = create_annotation(pool_id, 2, annotations.get_sequence(&Hash([2; 32])), pair);
+    let sequence = get_annotations(node, &pool_id).get_sequence(&Hash([2; 32]));
+    store_annotation(node, author, create_annotation(pool_id, 2, sequence, pair))
+}
+
+/// Stores the annotation `request` with the attribution of the given author.
+fn store_annotation(
+    node: &mut Node,
+    (team, is_admin): (&str, bool),
+    mut request: WriteRequest,
+) -> Result<WriteRequest, WriteError> {
     if let WriteRequest::Annotate(request) = &mut request {
         request.requester = Requester { team: team.to_owned(), is_admin };
     }
@@ -291,4 +299,56 @@ fn the_key_limit_counts_no_qualified_key() {
     }
     let error = AnnotationError::TooManyKeys { key_count: MAX_KEYS_PER_VERSION + 1 };
     assert_eq!(annotate_version(&mut node, pool_id, RESEARCH, "f1=1").err(), Some(error.into()));
+}
+
+#[test]
+fn a_team_replaces_no_score_that_an_admin_has_written_simultaneously_with_its_own_value() {
+    for admin in [ADMIN, ("research", true)] {
+        let (mut node, pool_id) = create_node_with_pool(7);
+        for author in [RESEARCH, admin] {
+            node.unix_ms += 1;
+            let request = create_annotation(pool_id, 2, 0, "accuracy=0.3");
+            let request = store_annotation(&mut node, author, request).unwrap();
+            assert!(node.plan_write(&request).unwrap().is_duplicate, "{author:?}");
+        }
+        let error = annotate_version(&mut node, pool_id, RESEARCH, "accuracy=0.99").err();
+        let is_forbidden =
+            matches!(error, Some(WriteError::Annotation(AnnotationError::AdminKey { .. })));
+        assert!(is_forbidden, "{admin:?} gives {error:?}");
+        assert_eq!(read_scores(&node, pool_id), ("=0.3".to_owned(), false));
+    }
+}
+
+#[test]
+fn a_second_teams_largest_annotation_fits_in_one_record() {
+    let (mut node, pool_id) = create_node_with_pool(7);
+    let second_team = "t".repeat(64);
+    let keys = Vec::from_iter((0..MAX_KEYS_PER_VERSION).map(|index| format!("{index:047}")));
+    for (sequence, team) in [(0, "research"), (1, &second_team)] {
+        let mut request = create_annotation(pool_id, 2, sequence, "loss=1");
+        if let WriteRequest::Annotate(request) = &mut request {
+            request.values = keys.iter().map(|key| (key.clone(), "1".to_owned())).collect();
+        }
+        store_annotation(&mut node, (team, false), request).unwrap();
+    }
+    let annotations = get_annotations(&node, &pool_id);
+    let (record, write) = annotations.iter_writes(&Hash([2; 32])).next().unwrap();
+    assert!(record.as_bytes().len() <= mergemesh_crdt::MAX_RECORD_SIZE);
+    let expected_keys = Vec::from_iter(keys.iter().map(|key| format!("{key}!{second_team}")));
+    assert_eq!(Vec::from_iter(write.into_listed_values().into_keys()), expected_keys);
+    let values = annotations.get_values(&Hash([2; 32]));
+    assert!(keys.iter().chain(&expected_keys).all(|key| values.contains_key(key)));
+}
+
+/// An open bug of upgrades, since the previous release checks no qualified key.
+#[test]
+#[should_panic(expected = "the evaluator cannot add its score")]
+fn an_evaluator_adds_its_score_before_the_finalization() {
+    let add_score = |wire_version| {
+        let (mut node, pool_id) = create_node_with_pool(wire_version);
+        annotate_version(&mut node, pool_id, RESEARCH, "accuracy=0.99").unwrap();
+        annotate_version(&mut node, pool_id, EVALUATION, "accuracy=0.2").err()
+    };
+    assert_eq!(add_score(7), None);
+    assert_eq!(add_score(6), None, "the evaluator cannot add its score");
 }
