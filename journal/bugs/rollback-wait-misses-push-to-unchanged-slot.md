@@ -8,4 +8,5 @@
 - **Cost:** The wait also fails on a connected fleet, for a push that was planned before the rollback and stored after it, or whose clock is behind. It needs the version's manifest if the pool has another digest.
 - **Open:** A push with a later timestamp counts as following the rollback, also if its clock is ahead. Until `fleet finalize` the id has no digest, since 3e43869e could not wait for it.
   It has none either if `concurrent_count` is above 0, which already says that the pool has another digest.
+  `a_rollback_is_lost_after_an_earlier_push_whose_clock_is_ahead` and `rollback_wait_misses_push_during_upgrade` show the first two.
 - **Test:** `a_rollback_is_lost_after_a_concurrent_push_to_any_slot` in `crates/protocol/src/write/plan/slots/tests/waits.rs`, and `rollback_wait_misses_push_to_unchanged_slot`.

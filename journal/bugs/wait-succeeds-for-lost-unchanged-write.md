@@ -15,7 +15,7 @@
 
 ## Open
 
-These come from reading, and have no test.
+Two `should_panic` tests in `write/plan/slots/tests/waits.rs` show the second. The others come from reading.
 
 - `3e43869e` cannot resolve the new ids, so a deactivation keeps the earlier id until the fleet is finalized.
 - A push to a slot without `head` and `request_id` may store nothing, and cannot be told from a retry. Until the fleet is finalized, no duplicate push or activation stores a write. Its wait names the earlier write.

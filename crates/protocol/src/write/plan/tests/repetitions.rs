@@ -299,3 +299,43 @@ fn a_repeated_pin_or_restore_is_concurrent_only_with_a_removal_that_has_not_obse
         assert_eq!(get_pool(&node, &pool_id).has_concurrent_write(&repetition), is_concurrent);
     }
 }
+
+/// Returns how many pins are live after a partition in which both sides make the same team's first pin,
+/// and one side removes its own.
+fn count_pins_after_concurrent_unpin(wire_version: u32, has_request_id: bool) -> usize {
+    let finalization = [Record::new(0, &FleetFact::Finalized { wire_version }.into_operation())];
+    let mut node = create_node(&[&finalization]);
+    let (pool_id, creation) = create_pool(&mut node, 0);
+    let commit_pin = |node: &mut Node| {
+        let mut request = create_pin_write(node, pool_id, 8, Some("vision"));
+        if let WriteRequest::Pin { request_id, .. } = &mut request {
+            *request_id = request_id.filter(|_| has_request_id);
+        }
+        commit_write(node, request).1
+    };
+    let mut removed = commit_pin(&mut node);
+    removed.extend(commit_pin_writes(&mut node, pool_id, &[None]));
+    let mut other = create_node(&[&finalization, &creation]);
+    other.unix_ms = 5000;
+    let concurrent = commit_pin(&mut other);
+    let healed = create_node(&[&finalization, &creation, &removed, &concurrent]);
+    get_pool(&healed, &pool_id).pins.iter_live().count()
+}
+
+/// An open bug, since such a pin equals a retry of the removed one.
+#[test]
+#[should_panic(expected = "the unpin has removed a concurrent pin")]
+fn an_unpin_spares_a_concurrent_pin_without_a_request_id() {
+    assert_eq!(count_pins_after_concurrent_unpin(7, true), 1);
+    let pin_count = count_pins_after_concurrent_unpin(7, false);
+    assert_eq!(pin_count, 1, "the unpin has removed a concurrent pin");
+}
+
+/// An open bug of upgrades, since no record of the previous release has a request's id.
+#[test]
+#[should_panic(expected = "the unpin has removed a concurrent pin")]
+fn an_unpin_spares_a_concurrent_pin_before_the_finalization() {
+    assert_eq!(count_pins_after_concurrent_unpin(7, true), 1);
+    let pin_count = count_pins_after_concurrent_unpin(6, true);
+    assert_eq!(pin_count, 1, "the unpin has removed a concurrent pin");
+}

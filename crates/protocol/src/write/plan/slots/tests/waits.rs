@@ -796,3 +796,62 @@ fn a_rollback_is_served_after_a_later_push_to_a_slot_that_it_has_not_written() {
         assert_eq!(compute_rollback_outcome(slot_name, 1), Outcome::Served, "{slot_name}");
     }
 }
+
+/// An open bug, since only the timestamp orders a push to a slot that the rollback has not written.
+#[test]
+#[should_panic(expected = "the wait has missed the push")]
+fn a_rollback_is_lost_after_an_earlier_push_whose_clock_is_ahead() {
+    assert!(matches!(compute_rollback_outcome("unchanged", 0), Outcome::Lost(_)));
+    let outcome = compute_rollback_outcome("unchanged", 60_000);
+    assert_ne!(outcome, Outcome::Served, "the wait has missed the push");
+}
+
+/// Returns the outcome of a duplicate push, after a concurrent push has replaced its checkpoint.
+fn compute_duplicate_outcome(is_guarded: bool, has_rollback_slot: bool) -> Outcome {
+    let mut replica = Replica::new();
+    let store_records = |replica: &mut Replica, records: &[Record]| {
+        records.iter().for_each(|record| replica.store_record(record));
+        (0..4).for_each(|_| replica.advance_merge());
+    };
+    (1..=2).for_each(|payload| replica.hold_payload(payload));
+    let first_push = replica.node.clone().push(create_run_push(1)).unwrap();
+    store_records(&mut replica, &first_push.records);
+    let concurrent_push = replica.node.clone().push(create_run_push(2)).unwrap();
+    let push = match is_guarded {
+        true => replica.node.guard_push(create_run_push(1), 1),
+        false => create_run_push(1),
+    };
+    let duplicate = (replica.node.clone())
+        .write(|it| SlotPlanner { has_rollback_slot, ..it }.plan_slot_push(&push))
+        .unwrap();
+    assert!(duplicate.is_duplicate);
+    store_records(&mut replica, &duplicate.records);
+    let write_id = WaitTarget::encode_contribution_write(
+        &replica.get_served_pool(),
+        get_id(1),
+        &duplicate.slots,
+    );
+    store_records(&mut replica, &concurrent_push.records);
+    assert!(!replica.served.contains_id(&get_id(1)));
+    let write = WaitTarget::resolve_id(&replica.records, replica.node.get_set(), write_id.unwrap());
+    Condition { write: write.unwrap(), needs_live_weight: true, ..Condition::default() }
+        .get_outcome(&replica.get_served_pool())
+}
+
+/// An open bug, since such a push equals a retry, and so stores no write.
+#[test]
+#[should_panic(expected = "the wait succeeds for a lost duplicate")]
+fn an_unguarded_duplicate_is_lost_after_a_concurrent_push() {
+    assert!(matches!(compute_duplicate_outcome(true, true), Outcome::Lost(_)));
+    let outcome = compute_duplicate_outcome(false, true);
+    assert_ne!(outcome, Outcome::Served, "the wait succeeds for a lost duplicate");
+}
+
+/// An open bug of upgrades, since the previous release has no repetitions.
+#[test]
+#[should_panic(expected = "the wait succeeds for a lost duplicate")]
+fn a_duplicate_is_lost_after_a_concurrent_push_before_the_finalization() {
+    assert!(matches!(compute_duplicate_outcome(true, true), Outcome::Lost(_)));
+    let outcome = compute_duplicate_outcome(true, false);
+    assert_ne!(outcome, Outcome::Served, "the wait succeeds for a lost duplicate");
+}
