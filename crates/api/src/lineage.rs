@@ -20,7 +20,8 @@ pub struct ParentQuery {
     #[schema(value_type = Option<String>)]
     pub replaces: Option<Hash>,
     /// Whether the input has LoRA factors that must be compared with the team's last folded payload.
-    /// The node then fetches that payload, if only other nodes retain it.
+    /// The node then fetches that payload, if only other nodes retain it, and answers `catching_up`
+    /// until it has arrived or is gone.
     #[serde(default)]
     pub has_unchecked_factors: bool,
     /// The same for weights, unless the slot has a run that has started from the base.

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::*;
 
@@ -17,8 +17,9 @@ fn build_node_command(cluster: &TestCluster, flags: &str) -> Command {
 }
 
 /// Returns the process of a ready node, and its URL.
-fn start_ephemeral_node(cluster: &TestCluster) -> (Process, String) {
-    let (path, mut command) = (cluster.get_path("log"), build_node_command(cluster, "--ephemeral"));
+fn start_ephemeral_node(cluster: &TestCluster, flags: &str) -> (Process, String) {
+    let path = cluster.get_path("log");
+    let mut command = build_node_command(cluster, format!("--ephemeral {flags}").trim_end());
     let process = Process(command.stderr(fs::File::create(&path).unwrap()).spawn().unwrap());
     let find_url = || {
         let log = fs::read_to_string(&path).unwrap();
@@ -34,7 +35,7 @@ fn start_ephemeral_node(cluster: &TestCluster) -> (Process, String) {
 #[test]
 fn serves_without_being_a_replica_and_leaves_at_sigterm() {
     let cluster = TestCluster::start_with_pool();
-    let (mut process, url) = start_ephemeral_node(&cluster);
+    let (mut process, url) = start_ephemeral_node(&cluster, "");
     let list_roles = || {
         let fleet = cluster.get_json(0, "/v1/fleet");
         let nodes = fleet["nodes"].as_array().unwrap();
@@ -61,4 +62,34 @@ fn serves_without_being_a_replica_and_leaves_at_sigterm() {
     assert!(process.stop(Signal::TERM).success());
     wait_until_equal(list_roles, (3, 0));
     assert_command_fails(&mut build_node_command(&cluster, ""), "created with --ephemeral");
+}
+
+#[test]
+fn is_catching_up_until_it_has_fetched_a_folded_payload() {
+    const VALUE_COUNT: usize = 4_000_000;
+    let cluster = TestCluster::start();
+    // With 30 random bits in each value, the delta needs 15 MB. The folded base absorbs these values.
+    let delta = Vec::from_iter(
+        (0..VALUE_COUNT).map(|_| f32::from_bits(rand::random::<u32>() & 0x9fff_ffff)),
+    );
+    for (name, values) in [("base", vec![1.0; VALUE_COUNT]), ("delta", delta)] {
+        let bytes = serialize_tensors(&[("weight", &[VALUE_COUNT], &values)]);
+        fs::write(cluster.get_path(&format!("{name}.safetensors")), bytes).unwrap();
+    }
+    cluster.run_json("pool create round-1 --base base.safetensors --strategy average");
+    cluster.run_json("push round-1 delta.safetensors --slot run --wait fleet");
+    cluster.run_json("pool fork round-1 round-2 --fold --wait fleet");
+    cluster.run_json("pool delete round-1");
+    let (_process, url) = start_ephemeral_node(&cluster, "--max-bandwidth 1MB");
+    let client = create_http_client();
+    let query = json!({"tensors": [], "slot": "run", "has_unchecked_weights": true});
+    let find_parent = || {
+        let request = client.post(format!("{url}/v1/pools/round-2/parent"));
+        request.bearer_auth(cluster.get_admin_token()).json(&query)
+    };
+    assert_error(find_parent(), 503, "catching_up", "folded payload");
+    wait_until_equal(
+        || send_request(find_parent()).1["lacks_folded_payload"].clone(),
+        json!(false),
+    );
 }

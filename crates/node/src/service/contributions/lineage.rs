@@ -282,6 +282,20 @@ impl Node {
         (pools.get_blob_use(&payload_hash) != BlobUse::Unused).then_some(add.payload)
     }
 
+    /// Fetches a folded payload. Fails with `CatchingUp` unless it is then held or gone.
+    async fn fetch_folded_payload(&self, blob: BlobRef) -> Result<(), ApiError> {
+        self.fetch_retained_blob(blob).await;
+        let (core, payload_id) = (&self.read_state().core, blob.get_payload_id());
+        if core.get_file(&payload_id).is_some() || core.is_blob_gone(&payload_id) {
+            return Ok(());
+        }
+        let message = format!(
+            "this node does not hold the team's folded payload {} yet, with which it compares the input; repeat the push, or name the input's start with --parent",
+            blob.hash
+        );
+        Err(ApiError::new(ErrorCode::CatchingUp, message))
+    }
+
     /// Finds a version with other teams' contributions from which `team` may have trained the checkpoint.
     pub async fn find_parent(
         &self,
@@ -329,7 +343,7 @@ impl Node {
             && let Some(&payload_hash) = slot_hashes.first().or(other_hashes.first())
             && let Some(blob) = self.find_folded_blob(&pool_id, payload_hash)
         {
-            self.fetch_retained_blob(blob).await;
+            self.fetch_folded_payload(blob).await?;
         }
         let samples =
             futures::future::join_all(hashes.map(|it| self.sample_payload(*it, &delta))).await;
