@@ -10,7 +10,11 @@ import peft
 import pytest
 import torch
 from safetensors.torch import load_file, save_file
-from transformers import AutoModelForCausalLM
+from transformers import (
+    AutoModelForCausalLM,
+    DistilBertConfig,
+    DistilBertForSequenceClassification,
+)
 
 import mergemesh
 from product import create_client, run_command, wait_until
@@ -552,6 +556,119 @@ def test_refuses_a_restored_adapter_that_is_merged(dtype, options, admin, client
     perturb_parameters(model, 1e-3).merge_and_unload().save_pretrained("merged")
     with pytest.raises(mergemesh.InvalidInputError, match="after an earlier training"):
         client.push(pool, "merged", checkpoint=True, slot="run")
+
+
+def create_classifier_pool(admin, name, dtype=torch.float32, label_count=32):
+    """Its `pre_classifier` has the shape of the attention's matrices."""
+    config = DistilBertConfig(
+        vocab_size=64, dim=128, hidden_dim=128, n_layers=2, n_heads=2, num_labels=label_count
+    )
+    DistilBertForSequenceClassification(config).to(dtype).save_pretrained("classifier")
+    return admin.create_pool(name, "classifier", strategy="average").pool
+
+
+def pull_classifier(admin, pool, dtype):
+    directory = admin.pull(pool, "next").path.parent
+    return DistilBertForSequenceClassification.from_pretrained(directory, dtype=dtype)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "dtype"),
+    [
+        ("^classifier", torch.float32),
+        ("^classifier|bias", torch.float32),
+        ("classifier|_lin", torch.float32),
+        ("classifier|_lin", torch.bfloat16),
+    ],
+    ids=["head", "biases", "attention", "bf16"],
+)
+def test_accepts_a_classifier_that_repeats_its_folded_update(pattern, dtype, admin, client, pool):
+    """In BF16, each step's update is below the rounding step of most weights."""
+    pool = create_classifier_pool(admin, f"{pool}-1")
+    for index in range(2):
+        model = pull_classifier(admin, pool, dtype)
+        torch.manual_seed(0)
+        for name, parameter in model.named_parameters():
+            if re.search(pattern, name):
+                update = 1e-5 * torch.randn_like(parameter).sign()
+                for _ in range(4):
+                    parameter.data += update
+        model.save_pretrained("step")
+        client.push(pool, "step", checkpoint=True, slot="run", wait="fleet")
+        pool = admin.fork_pool(pool, f"{pool}-{index}", fold=True, wait="fleet").pool
+
+
+def test_accepts_a_head_whose_data_lacks_most_labels(admin, client, pool):
+    pool = create_classifier_pool(admin, f"{pool}-1", label_count=100)
+    update = 1e-3 * torch.randn(10, 128)[torch.arange(100).clamp(max=9)]
+    for index in range(2):
+        model = pull_classifier(admin, pool, torch.float32)
+        model.classifier.weight.data += update
+        model.save_pretrained("step")
+        client.push(pool, "step", checkpoint=True, slot="run", wait="fleet")
+        pool = admin.fork_pool(pool, f"{pool}-{index}", fold=True, wait="fleet").pool
+
+
+@pytest.mark.xfail(
+    strict=True, raises=mergemesh.InvalidInputError, reason="the rounding error hides the rank"
+)
+def test_accepts_a_repeated_update_within_one_rounding_step(admin, client, pool):
+    pool, update = create_classifier_pool(admin, f"{pool}-1"), 5e-5 * torch.randn(128, 128)
+    for index in range(2):
+        model = pull_classifier(admin, pool, torch.bfloat16)
+        model.pre_classifier.weight.data += update
+        model.save_pretrained("step")
+        client.push(pool, "step", checkpoint=True, slot="run", wait="fleet")
+        pool = admin.fork_pool(pool, f"{pool}-{index}", fold=True, wait="fleet").pool
+
+
+def create_undetected_case(name, options, reason, dtype=torch.float32):
+    mark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+    return pytest.param(torch.float32, dtype, options, marks=mark, id=name)
+
+
+@pytest.mark.parametrize(
+    ("base_dtype", "dtype", "options"),
+    [
+        pytest.param(torch.float32, torch.float32, {"task_type": "SEQ_CLS"}, id="saved-head"),
+        pytest.param(torch.float32, torch.bfloat16, {}, id="f32-as-bf16"),
+        pytest.param(torch.float32, torch.float16, {"use_dora": True}, id="f32-as-f16"),
+        pytest.param(torch.float16, torch.bfloat16, {}, id="f16-as-bf16"),
+        create_undetected_case(
+            "saved-layer", {"modules_to_save": ["lin2"]}, "one matrix of each shape is read"
+        ),
+        create_undetected_case(
+            "only-head", {"target_modules": ["classifier"]}, "it resembles a linear probe"
+        ),
+        create_undetected_case(
+            "tiny-update", {"lora_alpha": 0.5}, "it resembles a training in BF16", torch.bfloat16
+        ),
+    ],
+)
+def test_refuses_a_classifier_with_a_restored_adapter(
+    base_dtype, dtype, options, admin, client, pool
+):
+    pool = create_classifier_pool(admin, f"{pool}-1", base_dtype)
+    config = peft.LoraConfig(**{"target_modules": ["q_lin", "v_lin"], **options})
+    # After a larger update, the conversion cannot tell that the base was rounded.
+    scale = 1e-3 if dtype == torch.bfloat16 else 1e-4
+
+    def create_adapter():
+        model = peft.get_peft_model(pull_classifier(admin, pool, dtype), config)
+        return perturb_parameters(model, scale)
+
+    model = create_adapter()
+    model.save_pretrained("folded")
+    model.merge_and_unload().save_pretrained("merged")
+    client.push(pool, "merged", checkpoint=True, slot="run", wait="fleet")
+    pool = admin.fork_pool(pool, f"{pool}-2", fold=True, wait="fleet").pool
+    model = pull_classifier(admin, pool, dtype)
+    model = peft.PeftModel.from_pretrained(model, "folded", is_trainable=True)
+    perturb_parameters(model, scale / 5).merge_and_unload().save_pretrained("merged")
+    with pytest.raises(mergemesh.InvalidInputError, match="after an earlier training"):
+        client.push(pool, "merged", checkpoint=True, slot="run")
+    create_adapter().merge_and_unload().save_pretrained("merged")
+    client.push(pool, "merged", checkpoint=True, slot="run")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only 4 are sampled")

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, io};
 
-use mergemesh_tensor::{ChunkSource, Layout, Tensor};
+use mergemesh_tensor::{ChunkSource, FloatDtype, Layout, Tensor};
 
 use super::{
     find_narrowest_dtype, get_max_step, read_run,
     regression::{compute_dot_product, find_residual, remove_projection},
+    round_value,
 };
-use crate::names::{has_suffix, is_buffer, is_running_statistic};
+use crate::names::{has_suffix, is_buffer, is_running_statistic, remove_numbers};
 
 /// The rows of a block. A rank below half of their count is detected.
 const MAX_ROW_COUNT: usize = 384;
@@ -19,6 +20,11 @@ const MAX_COLUMN_COUNT: usize = 2 * MAX_ROW_COUNT;
 const ROUNDING_COUNT: f64 = 3.0;
 /// The relative square error of a product that was computed or stored in 16 bits is below this.
 const MAX_PRODUCT_ERROR: f64 = 2e-5;
+/// The square sum of the changes of a block's larger weights, relative to that of its smaller ones.
+/// Most real merged adapters had above 0.6, and trainings in BF16 of a seemingly low rank below 0.01.
+const MIN_LARGE_WEIGHT_CHANGE: f64 = 0.1;
+/// The modules of classifier heads in transformers, torchvision and timm.
+const HEAD_NAMES: [&str; 4] = ["classifier", "score", "fc", "head"];
 
 /// A safetensors file and its layout.
 type TensorFile<'a> = (&'a dyn ChunkSource, &'a Layout);
@@ -103,21 +109,72 @@ fn is_low_rank(delta: &[Vec<f32>], base: &[Vec<f32>]) -> Option<bool> {
     Some(compute_residual_variance(&rows) <= max_variance)
 }
 
+/// Returns the block `base` in the narrower dtype in which the training has loaded it, if `delta` is
+/// relative to that rounded base.
+fn find_rounded_base(delta: &[Vec<f32>], base: &[Vec<f32>]) -> Option<Vec<Vec<f32>>> {
+    let changes = || delta.iter().flatten().zip(base.iter().flatten()).filter(|it| *it.0 != 0.0);
+    let dtype = [FloatDtype::BF16, FloatDtype::F16].into_iter().find(|&dtype| {
+        let exact_changes = changes().filter(|&(&delta, &base)| {
+            let rounded = round_value(dtype, base);
+            rounded != base && round_value(dtype, rounded + delta) == rounded + delta
+        });
+        2 * exact_changes.count() > changes().count()
+    })?;
+    Some(base.iter().map(|row| row.iter().map(|&it| round_value(dtype, it)).collect()).collect())
+}
+
+/// Returns whether the block `delta` changes the larger half of `base` too. A merge rounds once, but
+/// an optimizer in 16 bits rounds at each step, which discards small updates of large weights.
+fn changes_large_weights(delta: &[Vec<f32>], base: &[Vec<f32>]) -> bool {
+    let mut pairs = Vec::from_iter(delta.iter().flatten().zip(base.iter().flatten()));
+    pairs.sort_by(|left, right| left.1.abs().total_cmp(&right.1.abs()));
+    let [small_sum, large_sum] = <[_; 2]>::from(pairs.split_at(pairs.len() / 2))
+        .map(|half| half.iter().map(|it| f64::from(*it.0) * f64::from(*it.0)).sum::<f64>());
+    large_sum >= MIN_LARGE_WEIGHT_CHANGE * small_sum
+}
+
+/// Selects among `matrices` the one that an adapter most likely targets: a module of many layers.
+/// A module that it saves whole, such as a pooler, has the full rank.
+fn select_layer_matrix<'a>(matrices: &[&'a Tensor]) -> &'a Tensor {
+    let mut modules = BTreeMap::<_, Vec<_>>::new();
+    for &matrix in matrices {
+        modules.entry(remove_numbers(&matrix.name)).or_default().push(matrix);
+    }
+    let candidates = modules.iter().flat_map(|(module, layers)| {
+        layers.iter().map(move |&it| ((layers.len(), it.name != *module, &it.name), it))
+    });
+    candidates.max_by_key(|it| it.0).expect("`matrices` is not empty").1
+}
+
 /// Returns whether a checkpoint's `delta` from `base` may be a merged LoRA adapter: it has an adapter's
-/// tensors, and either a matrix of low rank or none that is large enough to tell.
+/// tensors, and besides classifier heads either a matrix of low rank or only ones too small to tell.
 pub fn may_be_merged_adapter(delta: TensorFile, base: TensorFile) -> io::Result<bool> {
     if !has_adapter_layout(delta.1, base.1) {
         return Ok(false);
     }
-    // One matrix of each shape is read. A module that an adapter saves whole has the full rank.
-    let matrices = delta.1.get_tensors().iter().filter(|it| it.shape.len() > 1);
-    let mut has_full_rank = false;
-    for name in BTreeMap::from_iter(matrices.map(|it| (&it.shape, &it.name))).into_values() {
-        match is_low_rank(&read_block(delta, name)?, &read_block(base, name)?) {
+    let mut matrices_by_shape = BTreeMap::<_, Vec<_>>::new();
+    for matrix in delta.1.get_tensors().iter().filter(|it| it.shape.len() > 1) {
+        matrices_by_shape.entry(&matrix.shape).or_default().push(matrix);
+    }
+    let (mut has_full_rank, mut has_unknown_rank) = (false, false);
+    for matrices in matrices_by_shape.into_values() {
+        let name = &select_layer_matrix(&matrices).name;
+        let (delta, base) = (read_block(delta, name)?, read_block(base, name)?);
+        let has_low_rank = match find_rounded_base(&delta, &base) {
+            Some(base) => {
+                is_low_rank(&delta, &base).map(|it| it && changes_large_weights(&delta, &base))
+            }
+            None => is_low_rank(&delta, &base),
+        };
+        // No layer repeats a head's shape. A head's update has a low rank if the data has few labels.
+        let is_head = matrices.len() == 1
+            && (delta.len() < MIN_ROW_COUNT || name.split('.').any(|it| HEAD_NAMES.contains(&it)));
+        match has_low_rank {
+            Some(true) | None if is_head => {}
             Some(true) => return Ok(true),
             Some(false) => has_full_rank = true,
-            None => {}
+            None => has_unknown_rank = true,
         }
     }
-    Ok(!has_full_rank)
+    Ok(has_unknown_rank && !has_full_rank)
 }
