@@ -85,8 +85,11 @@ impl World {
         let now = self.now;
         let Some(process) = self.get_process(node) else { return };
         let observation = &mut process.observation;
-        // The adoption of a fleet needs another catch-up.
-        observation.catch_up_time.take_if(|_| !process.core.is_caught_up());
+        // The adoption of a fleet needs another catch-up, which also uses the links that stay open.
+        if observation.catch_up_time.take_if(|_| !process.core.is_caught_up()).is_some() {
+            let peers = Vec::from_iter(process.links.values().map(|end| end.peer));
+            return peers.into_iter().for_each(|peer| self.observe_link(node, peer));
+        }
         if observation.catch_up_time.is_some() || !process.core.is_caught_up() {
             return;
         }
@@ -539,6 +542,25 @@ mod tests {
         assert!(world.find_missed_write(0).is_some());
         isolate_node(&mut world, 3, Duration::from_secs(10));
         assert_eq!(world.find_missed_write(0), None);
+    }
+
+    #[test]
+    fn a_repeated_catch_up_has_only_the_open_links_as_contacts() {
+        let (mut world, _) = create_fleet();
+        world.run_for(Duration::from_secs(1)).unwrap();
+        world.stop_process(0, false);
+        world.start_process(0);
+        while world.get_process(0).unwrap().links.is_empty() {
+            world.advance_time(Duration::from_micros(10)).unwrap();
+        }
+        // As at an adoption, the node had caught up when its links opened, and no longer has.
+        let process = world.get_process(0).unwrap();
+        process.observation.contacts.clear();
+        process.observation.catch_up_time = Some(Duration::ZERO);
+        let peers = Vec::from_iter(process.links.values().map(|end| end.peer));
+        world.observe_catch_up(0);
+        let contacts = &world.get_process(0).unwrap().observation.contacts;
+        assert_eq!(Vec::from_iter(contacts.iter().map(|contact| contact.node)), peers);
     }
 
     #[test]
