@@ -44,3 +44,5 @@ script 2, and flushes the file system before each suite.
 ## Since then
 
 The withdrawal was [a bug](bugs/slow-fsync-withdraws-pool.md). After its fix, the repeated reads were reverted. The quick scenario `slow-fsyncs` injects stalls of 3 s and 12 s on every node, and permits no failed read.
+
+The case scripts again run one for each 2 cores. At `40fac922`, all 223 gave an accepted result with 16 at once, in about 7 minutes, while builds kept the load average at 50 to 60.
