@@ -67,6 +67,7 @@ pub(super) struct Publisher {
     unpublished_discard_time: Option<Duration>,
     /// From when the node asks for a pause because of such jobs. They withdraw no version.
     starvation_time: Option<Duration>,
+    last_tick_time: Duration,
     /// Whether a retraction from the published version was stored since the last attempt to defer writes for one.
     has_unplanned_retraction: bool,
     /// A plan visits every unpublished write, so a running job is not preempted before this time.
@@ -268,14 +269,28 @@ impl Publisher {
         self.is_outpaced
     }
 
-    /// A pause does not help a blocked pool. A merge that hangs ends its requests after a timeout.
+    /// A merge that hangs ends its requests after a timeout.
     pub fn needs_retraction_pause(&self, now: Duration) -> bool {
         ([self.pause_request_time, self.starvation_time].into_iter().flatten())
             .any(|time| (time..time + MAX_RETRACTION_DELAY).contains(&now))
-            && !self.is_blocked()
+            && self.can_publish_during_pause()
+    }
+
+    fn can_publish_during_pause(&self) -> bool {
+        !self.is_blocked()
             && !self.prerequisites.is_waiting()
             && self.jobs.get_persistent_failure().is_none()
             && !self.divergence.is_withdrawn()
+    }
+
+    /// A blocked pool requests no pause, so that time does not count toward the timeout of its requests.
+    fn postpone_pause_requests(&mut self, now: Duration) {
+        let previous_tick_time = std::mem::replace(&mut self.last_tick_time, now);
+        if !self.can_publish_during_pause() {
+            for time in self.pause_request_time.iter_mut().chain(&mut self.starvation_time) {
+                *time += now.saturating_sub(previous_tick_time.max(*time));
+            }
+        }
     }
 
     /// Returns whether the disk is storing the retraction of a contribution of the last job.
@@ -508,6 +523,7 @@ impl Publisher {
     /// Ends the waits for payloads, and withdraws a version that a retraction cannot replace.
     pub fn check_timeouts(&mut self, context: &mut Context, view: PoolView) {
         let now = context.now;
+        self.postpone_pause_requests(now);
         self.prerequisites.check_timeouts(view.sync_time);
         if now >= self.next_timeout_check {
             self.next_timeout_check = now + TIMEOUT_CHECK_INTERVAL;

@@ -280,6 +280,53 @@ fn a_job_that_ends_long_after_its_cancellation_requests_a_pause_and_withdraws_no
     assert_eq!(node.publishers.iter_starved_pools(node.context.now).count(), 0);
 }
 
+/// Discards two jobs by retracting contributions that are published if `is_published`, and then loses a payload.
+fn assert_pause_is_requested_after_repair(is_published: bool) {
+    let mut node = Node::new(if is_published { &[1, 2, 3, 4] } else { &[1] });
+    if is_published {
+        node.apply_record(&node.create_retraction(4));
+    } else {
+        (2..=3).for_each(|number| node.push_payload(number));
+    }
+    for number in [2, 3] {
+        assert!(node.start_merge().is_some());
+        node.apply_record(&node.create_retraction(number));
+        node.context.now += 3 * MIN_OUTPACED_TIME;
+        node.finish_merge(Err(MergeFailure::Cancelled));
+    }
+    let count_request_seconds = |node: &mut Node, second_count: u64| {
+        let requests = (0..second_count).filter(|_| {
+            advance_time(&mut node.context, 1000);
+            node.run_tick();
+            node.publishers.iter_starved_pools(node.context.now).count() == 1
+        });
+        requests.count() as u64
+    };
+    assert_eq!(count_request_seconds(&mut node, 1), 1);
+    let (file, timeout_seconds) = (create_file(1, 1), crate::write::MAX_RETRACTION_DELAY.as_secs());
+    let mut request_seconds = Vec::new();
+    for _ in 0..2 {
+        node.blobs.demote_file(file);
+        node.fetch_payload(1);
+        node.publishers.update_blob(node.context.now, get_view!(node), file.get_payload_id());
+        assert_eq!(count_request_seconds(&mut node, 2 * timeout_seconds), 0);
+        node.hold_payload(1);
+        request_seconds.push(count_request_seconds(&mut node, 2 * timeout_seconds));
+    }
+    assert!((1..timeout_seconds).contains(&request_seconds[0]), "{request_seconds:?}");
+    assert_eq!(request_seconds[1], 0, "a second repair must not renew the expired request");
+}
+
+#[test]
+fn a_pause_for_published_contributions_is_requested_after_a_long_repair() {
+    assert_pause_is_requested_after_repair(true);
+}
+
+#[test]
+fn a_pause_for_unpublished_contributions_is_requested_after_a_long_repair() {
+    assert_pause_is_requested_after_repair(false);
+}
+
 #[test]
 fn the_wait_of_a_shared_merge_does_not_delay_the_withdrawal_of_an_outpaced_pool() {
     let (mut node, local_time) = (Node::new(&[1, 2, 3]), Duration::from_millis(300));
