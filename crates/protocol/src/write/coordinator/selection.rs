@@ -40,8 +40,13 @@ impl Replica {
         self.is_remote_region
             && matches!(self.status, ReplicaStatus::Preparing { .. })
             && now < self.last_advance + REMOTE_REPLICA_TIMEOUT
-            && view.links.iter().all(|(_, link)| !link.is_remote_region() || link.is_peer_slow())
+            && !view.links.iter().any(|(_, link)| is_fast_remote_candidate(link))
     }
+}
+
+/// The peer of a new link cannot be a replica until its first summary, which also tells whether it is slow.
+fn is_fast_remote_candidate(link: &Link) -> bool {
+    link.is_remote_region() && link.can_peer_be_replica() && !link.is_peer_slow()
 }
 
 impl Write {
@@ -159,10 +164,7 @@ impl Write {
     /// unused remote peer has not. A write usually has one remote replica, so no other outpaces it.
     fn has_faster_alternative(&self, view: WriteView, replica: &Replica) -> bool {
         let is_alternative = |(id, link): (&LinkId, &Link)| {
-            link.is_remote_region()
-                && link.can_peer_be_replica()
-                && !link.is_peer_slow()
-                && self.replicas.iter().all(|other| other.link != *id)
+            is_fast_remote_candidate(link) && self.replicas.iter().all(|other| other.link != *id)
         };
         replica.is_remote_region
             && matches!(replica.status, ReplicaStatus::Preparing { progress } if progress > 0)

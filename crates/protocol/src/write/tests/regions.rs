@@ -69,6 +69,36 @@ fn a_remote_replica_that_fails_late_leaves_time_for_a_replacement() {
 }
 
 #[test]
+fn a_new_link_causes_a_hedge_of_a_queued_replica_only_if_its_peer_is_not_slow() {
+    let record_summary = |node: &mut Node, context: &Context, index: u64, is_slow: bool| {
+        let delegate_key = is_slow.then_some(index);
+        let summary =
+            crate::wire::Summary { is_caught_up: true, delegate_key, ..Default::default() };
+        node.peers.record_summary(LinkId(index), &summary, context.now);
+    };
+    let (context, mut node) = (&mut create_context(), Node::new(&[1, 2, REMOTE, REMOTE + 1]));
+    (REMOTE..REMOTE + 2).for_each(|index| record_summary(&mut node, context, index, true));
+    let coordinator = &mut node.start_push(context);
+    let remote_link = take_prepared_links(context).pop_last().unwrap();
+    assert!(remote_link >= REMOTE);
+    for status in [ReplicaStatus::Prepared, ReplicaStatus::Committed] {
+        assert!(node.advance_write(coordinator, context, &[0, 1, 2], status).is_none());
+    }
+    assert!(node.peers.open_link(context, LinkId(REMOTE + 2), create_identity(REMOTE + 2), None));
+    for (is_slow, expected) in [(None, false), (Some(true), false), (Some(false), true)] {
+        is_slow.into_iter().for_each(|it| record_summary(&mut node, context, REMOTE + 2, it));
+        for _ in 0..4 {
+            advance_time(context, 250);
+            let status = ReplicaStatus::Backlogged { progress: 0 };
+            assert!(node.advance_write(coordinator, context, &[remote_link], status).is_none());
+        }
+        let links = take_prepared_links(context);
+        let has_hedge = links.range(REMOTE..).any(|link| *link != remote_link);
+        assert_eq!(has_hedge, expected, "is_slow is {is_slow:?}");
+    }
+}
+
+#[test]
 fn the_clone_of_a_silent_replica_replaces_it() {
     let (context, mut node) = (&mut create_context(), Node::new(&[1, 2]));
     let coordinator = &mut node.start_push(context);
