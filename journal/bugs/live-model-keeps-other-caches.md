@@ -8,7 +8,6 @@
 - **Test.** `test_a_module_with_a_cache_equals_a_fresh_load` in `python/tests/test_derived_state.py`.
 - **A cache from before `follow_model`.** Outside transformers, the source tells it from a constant: `forward` stores and reads it, and the constructor leaves it unset. A server may have set that value, so the model is refused,
   unless an earlier follower saw it unset. A container that `forward` has extended is restored without a flag too. The test is `test_refuses_a_cache_from_before_the_first_follower`.
-- **A tensor that is filled in place without a flag.** Only its own elements can tell `forward` that it is valid, unlike those of a key-value cache or a scratch buffer. So a tensor attribute that the source both writes in place and reads in a condition
-  gets its initial elements at each update. That costs a copy of it in memory. The tests are the cases `UnflaggedBuffer` and `UnflaggedAlias`, and `test_an_update_keeps_the_tensors_that_are_no_caches`.
-- **Open.** If such a tensor was filled before `follow_model`, nothing has the value that marks it as invalid, which may be zero, NaN or any other. The warm case of `UnflaggedBuffer` is expected to fail.
+- **Attempt for a tensor that is filled in place without a flag.** Each update restored the tensors that the source both writes in place and reads in a condition. That [gave wrong outputs in correct modules](live-update-restores-tensors-that-are-no-caches.md), and was reverted.
+- **Open.** Such a tensor keeps its elements. `UnflaggedBuffer` is expected to fail.
   An earlier cache is not found without the source, or if the constructor computes the same attribute.

@@ -338,16 +338,40 @@ class UnflaggedBuffer(CachingLayer):
         return self.matrix if self.matrix.any() else self.matrix.copy_(self.weight * 2)
 
 
-class UnflaggedAlias(CachingLayer):
+class OffsetTable(CachingLayer):
+    """`table` belongs to the key `offset`, and depends on no weight."""
+
     def __init__(self):
         super().__init__()
-        self.matrix = torch.full([4, 4], torch.nan)
+        self.offset, self.table = torch.tensor(0), torch.arange(4).sin()
+
+    def forward(self, inputs, offset=0):
+        if self.offset != offset:
+            self.offset.fill_(offset)
+            self.table.copy_(torch.arange(offset, offset + 4).sin())
+        return (inputs + self.table) @ self.weight
+
+
+class ClonedMask(CachingLayer):
+    """A server sets `mask`."""
+
+    def __init__(self):
+        super().__init__()
+        self.mask = torch.zeros(4, dtype=torch.bool)
 
     def get_matrix(self):
-        matrix = self.matrix
-        if matrix.isnan().any():
-            matrix[:] = self.weight * 2
-        return matrix
+        mask = self.mask
+        if mask.any():
+            mask = mask.clone()
+            mask[0] = False
+        return self.weight.masked_fill(mask, 0)
+
+
+class EditedMask(ClonedMask):
+    def get_matrix(self):
+        if self.mask.any():
+            self.mask[0] = False
+        return self.weight.masked_fill(self.mask, 0)
 
 
 class BufferedLayer(CachingLayer):
@@ -418,13 +442,11 @@ class KeyedByCounter(CachingLayer):
         (GrowingTable, True),
         (CountingLayer, True),
         (RecordingLayer, True),
-        (UnflaggedBuffer, False),
-        (UnflaggedAlias, False),
         pytest.param(
             UnflaggedBuffer,
-            True,
+            False,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="its initial value is unknown"
+                strict=True, raises=AssertionError, reason="the cache looks like a scratch buffer"
             ),
         ),
     ],
@@ -442,6 +464,29 @@ def test_an_update_keeps_the_tensors_that_are_no_caches(create_module_pool):
             model(INPUTS)
         pool.push_delta(follower)
     assert (model.scale, model.history[0]) == (2, 1)
+
+
+def test_an_update_keeps_a_key_tensor_consistent_with_its_value(create_module_pool):
+    pool = create_module_pool(OffsetTable)
+    model = pool.load_model()
+    with pool.follow_model(model) as follower:
+        with follower.hold_version():
+            model(INPUTS, offset=5)
+        pool.push_delta(follower)
+        with follower.hold_version():
+            assert torch.equal(model(INPUTS), pool.load_model()(INPUTS))
+
+
+@pytest.mark.parametrize("module_type", [ClonedMask, EditedMask])
+def test_an_update_keeps_a_mask_that_the_server_has_set(create_module_pool, module_type):
+    pool = create_module_pool(module_type)
+    model = pool.load_model()
+    with pool.follow_model(model) as follower:
+        with follower.hold_version():
+            model.mask[2] = True
+            model(INPUTS)
+        pool.push_delta(follower)
+    assert model.mask.tolist() == [False, False, True, False]
 
 
 @pytest.mark.parametrize(

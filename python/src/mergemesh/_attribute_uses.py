@@ -14,8 +14,6 @@ INSERTION_METHODS = frozenset({"add", "append", "extend", "insert", "setdefault"
 COMPUTED_VALUE = object()
 """Stands for a stored value that is no literal."""
 _EMPTY_VALUES: dict[str, Any] = {"dict()": {}, "list()": [], "set()": set()}
-# These tell nothing about the elements of a tensor.
-_METADATA_NAMES = frozenset({"device", "dim", "dtype", "is_cuda", "ndim", "numel", "shape", "size"})
 
 
 def _get_attribute_name(node: ast.AST) -> str | None:
@@ -33,40 +31,6 @@ def _get_attribute_name(node: ast.AST) -> str | None:
 def _list_read_names(root: ast.AST) -> set[str]:
     nodes = (it for it in ast.walk(root) if not isinstance(getattr(it, "ctx", None), ast.Store))
     return {name for node in nodes if (name := _get_attribute_name(node))}
-
-
-def _iterate_value_reads(node: ast.AST) -> Iterator[ast.AST]:
-    """Yield the expressions in `node`, except those of which it reads only the metadata."""
-    match node:
-        case ast.Attribute(attr=name) if name in _METADATA_NAMES:
-            return
-        case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
-            return
-        case ast.Call(func=ast.Name(id="hasattr" | "isinstance" | "len")):
-            return
-    yield node
-    for child in ast.iter_child_nodes(node):
-        yield from _iterate_value_reads(child)
-
-
-def _find_written_tensor(node: ast.AST) -> ast.expr | None:
-    """Return the expression to which `node` writes in place."""
-    match node:
-        case (
-            ast.Subscript(ctx=ast.Store(), value=target)
-            | ast.AugAssign(target=target)
-            | ast.keyword(arg="out", value=target)
-        ):
-            pass
-        case ast.Call(func=ast.Attribute(value=target, attr=name)) if name.endswith("_"):
-            pass
-        case _:
-            return None
-    while isinstance(target, ast.Subscript) or (
-        isinstance(target, ast.Attribute) and target.attr == "data"
-    ):
-        target = target.value
-    return target
 
 
 def _evaluate_literal(node: ast.expr) -> Any:
@@ -95,10 +59,6 @@ class AttributeUses:
         self.filled_names: set[str] = set()
         """The containers that get an entry."""
         self.read_names: set[str] = set()
-        self.written_names: set[str] = set()
-        """The attributes that are written in place."""
-        self.tested_names: set[str] = set()
-        """The attributes whose elements a condition reads."""
         self.has_computed_names = False
         """Whether an attribute is stored under a name that is no literal."""
         for code in codes:
@@ -107,27 +67,6 @@ class AttributeUses:
                 self.read_names |= _list_read_names(tree)
                 for node in ast.walk(tree):
                     self._add_node(node)
-                self._add_tensor_uses(tree)
-
-    def _add_tensor_uses(self, tree: ast.AST) -> None:
-        aliases = {
-            target.id: name
-            for node in ast.walk(tree)
-            if isinstance(node, ast.Assign)
-            for target, value in _pair_targets(node.targets[0], node.value)
-            if isinstance(target, ast.Name) and (name := _get_attribute_name(value))
-        }
-
-        def resolve_name(node: ast.AST) -> str | None:
-            return aliases.get(node.id) if isinstance(node, ast.Name) else _get_attribute_name(node)
-
-        for node in ast.walk(tree):
-            if isinstance(node, ast.If | ast.IfExp):
-                self.tested_names.update(
-                    filter(None, map(resolve_name, _iterate_value_reads(node.test)))
-                )
-            if (target := _find_written_tensor(node)) and (name := resolve_name(target)):
-                self.written_names.add(name)
 
     def _add_value(self, name: str | None, value: ast.expr) -> None:
         if name is not None and name not in _list_read_names(value):

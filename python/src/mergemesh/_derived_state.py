@@ -160,21 +160,6 @@ class _ModuleSnapshot:
             ]
             for name, attribute in self._attributes.items()
         }
-        # Unlike a scratch buffer, a cache without a flag is filled if its own elements say so.
-        tensors = {n: it for n, it in self._attributes.items() if isinstance(it, torch.Tensor)}
-        uses = _find_attribute_uses(module.__class__) if tensors else AttributeUses(())
-        self._initial_values: dict[str, tuple[torch.Tensor, torch.Tensor]] = {
-            name: (tensors[name], tensors[name].detach().to("cpu", copy=True))
-            for name in tensors.keys() & uses.written_names & uses.tested_names
-            if not tensors[name].is_meta
-        }
-
-    def restore_filled_tensors(self) -> None:
-        """Undo the writes of `forward` to the tensors that are their own validity flag."""
-        attributes = _get_attributes(self._module) if self._initial_values else {}
-        for name, (tensor, value) in self._initial_values.items():
-            if name in attributes and attributes[name] is tensor and tensor.shape == value.shape:
-                tensor.copy_(value)
 
     def _has_grown(self, name: str) -> bool:
         return any(len(it) > len(contents) for it, contents in self._containers.get(name, ()))
@@ -412,7 +397,4 @@ class DerivedState:
         # Modules may share a container, so all are compared before one is restored.
         for snapshot, names in [(it, it.list_cache_names()) for it in self._snapshots.values()]:
             snapshot.restore_attributes(names)
-        with torch.inference_mode(), _WriteGuard(self._check_write):
-            for snapshot in self._snapshots.values():
-                snapshot.restore_filled_tensors()
         self._clear_declared_caches()
