@@ -7,4 +7,7 @@
   The other checks of a push without a parent stay off, since `base` is their documented override.
 - **Cost.** Such a run reads its loaded files once more. If it undoes much of the folded version, it needs the base's digest, which the error prints and a resumed run accepts.
 - **Test.** `python/tests/test_replaced_weights.py`.
+- **Reloaded weights.** An independent model-run test of that fix loaded an earlier checkpoint with `from_pretrained(checkpoint, config=pulled_config)`, and also a checkpoint of the refused run. Both were accepted, since the weights equalled the loaded files.
+  Those files now count only if their own config has the mark, and if their `trainer_state.json` has no run with replaced weights. Such a run only gets the same sample. The test is `test_the_callback_refuses_an_earlier_round_in_the_loaded_files`.
 - **Limit.** `base` is still trusted if [the sample misses the round](../../docs/reference/parents.md#detection), if the previous round is purged, and under ZeRO-3.
+  So it is for replaced weights that `save_pretrained` wrote with the mark, which look like a fine-tune of this round. That case of the test is expected to fail.

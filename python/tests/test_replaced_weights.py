@@ -4,14 +4,21 @@ from pathlib import Path
 
 import pytest
 import torch
+from safetensors.torch import save_file
+from transformers import AutoConfig
 
 import mergemesh
 import test_training
 from mergemesh.trainer import PushCallback
-from small_models import perturb_parameters
+from small_models import build_model, perturb_parameters
 from test_input_forms import get_refusal, save_adapter
 from test_training import create_adapter, create_trainer, load_model
-from test_undetected_inputs import VOCABULARY_SIZE, push_head_delta, save_large_base
+from test_undetected_inputs import (
+    VOCABULARY_SIZE,
+    expect_failure,
+    push_head_delta,
+    save_large_base,
+)
 
 client, pool = test_training.client, test_training.pool
 
@@ -49,6 +56,19 @@ def test_the_callback_refuses_an_earlier_round_under_the_mark_of_the_next(
         train_model(client, pool, model, parent=parent)
 
 
+@pytest.mark.parametrize(
+    "source", ["run/checkpoint-2", expect_failure("saved", "the files have no record of their run")]
+)
+def test_the_callback_refuses_an_earlier_round_in_the_loaded_files(source, client, pool):
+    pool, _ = create_second_round(client, pool, has_checkpoint=True)
+    model = load_model("own", config=AutoConfig.from_pretrained("next"))
+    with pytest.raises(mergemesh.InvalidInputError, match="would cancel"):
+        train_model(client, pool, model, parent="base")
+    model.save_pretrained("saved")
+    with pytest.raises(mergemesh.InvalidInputError, match="would cancel"):
+        train_model(client, pool, load_model(source), parent="base")
+
+
 def test_a_resumed_run_keeps_the_check_of_replaced_weights_until_it_has_a_digest(client, pool):
     pool, digest = create_second_round(client, pool)
     model = load_model("next")
@@ -65,6 +85,14 @@ def test_the_callback_accepts_weights_that_were_trained_from_the_base(is_purged,
     if is_purged:
         client.delete_pool(f"{pool}-1", purge=True)
     train_model(client, next_pool, perturb_parameters(load_model("next"), 1e-3), parent="base")
+
+
+def test_the_callback_accepts_a_reloaded_checkpoint_of_this_round(client, pool):
+    pool, _ = create_second_round(client, pool, has_checkpoint=True)
+    perturb_parameters(load_model("next"), 1e-3).save_pretrained("trained")
+    AutoConfig.from_pretrained("large").save_pretrained("trained")
+    model = load_model("trained", config=AutoConfig.from_pretrained("next"))
+    train_model(client, pool, model, parent="base")
 
 
 def save_other_rows(row_count, dtype=torch.float32):
@@ -92,11 +120,41 @@ def test_push_refuses_other_rows_unless_the_adapter_replaces_them(dtype, client,
         perturb_parameters(model).save_pretrained("adapter")
         client.push(pool, "adapter", parent="base")
 
-    with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
-        push_adapter(1)
+    for options in {}, {"modules_to_save": ["lm_head"]}, {"trainable_token_indices": [7]}:
+        with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
+            push_adapter(1, **options)
     push_adapter(0)
     push_adapter(1, trainable_token_indices=[VOCABULARY_SIZE - 1])
     push_adapter(1, modules_to_save=["embed_tokens"])
+
+
+@pytest.mark.parametrize("has_head_copy", [False, True])
+def test_push_accepts_other_rows_that_an_adapter_replaces_in_tied_matrices(
+    has_head_copy, client, pool
+):
+    def save_model(model, directory):
+        model.save_pretrained(directory)
+        if has_head_copy:
+            tensors = {name: value.clone() for name, value in model.state_dict().items()}
+            save_file(tensors, f"{directory}/model.safetensors", {"format": "pt"})
+
+    model = build_model(is_tied=True)
+    model.resize_token_embeddings(VOCABULARY_SIZE, mean_resizing=False)
+    save_model(model, "tied")
+    pool = client.create_pool(f"{pool}-1", "tied", strategy="task_arithmetic").pool
+    model.get_input_embeddings().weight.data[-1] += 0.01
+    save_model(model, "other")
+
+    def push_adapter(**options):
+        adapter = create_adapter(load_model("other"), **options)
+        perturb_parameters(adapter).save_pretrained("adapter")
+        client.push(pool, "adapter", parent="base")
+
+    with pytest.raises(mergemesh.InvalidInputError, match="trained on another base"):
+        push_adapter(trainable_token_indices=[7])
+    push_adapter(trainable_token_indices=[7, VOCABULARY_SIZE - 1])
+    push_adapter(trainable_token_indices={"embed_tokens": [VOCABULARY_SIZE - 1]})
+    push_adapter(modules_to_save=["embed_tokens"], ensure_weight_tying=True)
 
 
 def test_an_adapter_of_the_exact_base_needs_no_download(client, pool, monkeypatch):

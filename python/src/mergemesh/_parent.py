@@ -221,14 +221,6 @@ def confirm_parent(start: StartModel, weights: ModelWeights, target: PushTarget)
     return match
 
 
-def has_loaded_weights(weights: ModelWeights) -> bool:
-    """Return false if `weights` differ from the files that have given the model its mark."""
-    if not weights.has_readable_tensors():
-        return True
-    paths = list_source_directories(get_base_model(weights.loaded_model))
-    return any(all(weights.compare_ranks(path)) for path in paths)
-
-
 def check_adapter_parent(start: StartModel, target: PushTarget) -> None:
     """Fail unless `start` is declared. The model under a trained adapter may be any version."""
     if not start.is_declared:

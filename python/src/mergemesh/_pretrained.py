@@ -109,6 +109,13 @@ def read_version_name(directory: Path) -> str | None:
     return read_set_digest(directory) or prefix
 
 
+def has_version_mark(directory: Path, mark: str) -> bool:
+    """Return whether the config in `directory`, or a nested one, has `mark`."""
+    with suppress(OSError):
+        return f'"{mark}"'.encode() in (directory / "config.json").read_bytes()
+    return False
+
+
 def _normalize_name(name: str) -> str:
     return "".join(f".{part}" for part in name.split(".") if part not in _WRAPPER_NAMES)
 

@@ -4,8 +4,11 @@ A name does not identify that model: the next round can take a pool's name, and 
 pulls again before the `Trainer` restores its weights.
 """
 
+import json
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from mergemesh._errors import InvalidInputError
@@ -83,6 +86,14 @@ def find_recorded_start(
         return has_base, name == key, name.partition("/")[0] == key.partition("/")[0]
 
     return records[max(names, key=rank_record)] if names else None
+
+
+def has_replaced_start(directory: Path) -> bool:
+    """Return whether `directory` is a checkpoint of a run with `has_replaced_weights`."""
+    with suppress(OSError, ValueError, KeyError, TypeError):
+        states = json.loads((directory / "trainer_state.json").read_bytes())["stateful_callbacks"]
+        return any(it["has_replaced_weights"] for it in states[START_STATE_KEY].values())
+    return False
 
 
 def list_parent_digests(states: Mapping[str, Any]) -> list[str]:

@@ -17,21 +17,23 @@ from mergemesh._parent import (
     get_loaded_version,
     get_version_mark,
     has_base_weights,
-    has_loaded_weights,
     locate_parent,
     locate_recorded_parent,
 )
 from mergemesh._peft import (
     find_adapted_model,
+    get_base_model,
     has_trained_absolute_values,
     has_trained_factors,
     is_factor,
 )
+from mergemesh._pretrained import has_version_mark, list_source_directories
 from mergemesh._push_target import BASE_NAME, PoolBases, PushTarget, StartModel
 from mergemesh._run_start import (
     RunStart,
     check_declared_start,
     find_recorded_start,
+    has_replaced_start,
     require_declared_start,
 )
 from mergemesh._wrapped_model import find_loaded_model
@@ -70,6 +72,22 @@ def _has_adapted_embedding(model: Any) -> bool:
             if hasattr(getattr(model, method_name)(), "base_layer"):
                 return True
     return False
+
+
+def _has_loaded_weights(weights: ModelWeights) -> bool:
+    """Return false if `weights` differ from the files that have given the model its mark.
+
+    The checkpoint of a run that has replaced its weights has the mark too, and does not count.
+    """
+    if not weights.has_readable_tensors():
+        return True
+    mark = get_version_mark(weights.loaded_model)
+    return any(
+        (mark is None or has_version_mark(path, mark))
+        and not has_replaced_start(path)
+        and all(weights.compare_ranks(path))
+        for path in list_source_directories(get_base_model(weights.loaded_model))
+    )
 
 
 class StartFinder:
@@ -121,7 +139,7 @@ class StartFinder:
                 self._has_replaced_weights = (
                     match == WeightMatch.NONE
                     and target.get_parent_name() == BASE_NAME
-                    and not has_loaded_weights(self._weights)
+                    and not _has_loaded_weights(self._weights)
                 )
                 self.is_verified = True
             return parent

@@ -14,7 +14,7 @@ use mergemesh_types::Hash;
 use rayon::prelude::*;
 use serde_json::Value;
 
-use super::diffusers::read_metadata;
+use super::{AdapterConfig, Role, diffusers::read_metadata, parse_adapter_name};
 use crate::{
     CheckpointError, Source,
     error::{Result, list_names},
@@ -183,19 +183,51 @@ pub fn compute_named_base_hash(adapter: &Source) -> Result<Option<Hash>> {
     }
 }
 
-/// Returns whether `adapter` may have its own values of the base's tensor `name`. Saved token rows
-/// replace those of the tied matrices too.
-fn may_replace_tensor(adapter: &Source, name: &str) -> bool {
-    adapter.reader.get_layout().get_tensors().iter().any(|tensor| {
-        let saved_name = remove_wrapper_segments(&tensor.name);
-        let has_token_rows =
-            saved_name.contains("trainable_tokens") || has_vocabulary_rows(&saved_name);
-        has_suffix(&saved_name, name) || (has_token_rows && split_layer_index(name).is_none())
-    })
+/// Returns the ranges of the elements of `tensor` of `base` for which `adapter` may have its own
+/// values. Saved token rows replace those of the tied matrices too.
+fn list_replaced_ranges(
+    adapter: &Source,
+    base: &Arc<CheckpointReader>,
+    tensor: &FloatTensor,
+) -> Result<Vec<Range<u64>>> {
+    let (name, element_count) = (&tensor.get_tensor().name, tensor.get_tensor().count_elements());
+    let may_be_tied = |saved_name: &str| -> io::Result<bool> {
+        if split_layer_index(name).is_some() {
+            return Ok(false);
+        }
+        // A base omits one of two tied tensors, or stores two copies.
+        let index = find_counterpart(base.get_layout(), saved_name);
+        let other = index.and_then(|index| FloatTensor::new(base, index));
+        other.map_or(Ok(true), |other| tensor.is_copy_of(&other))
+    };
+    let mut ranges = Vec::new();
+    for saved in adapter.reader.get_layout().get_tensors() {
+        let saved_name = remove_wrapper_segments(&saved.name);
+        if let Some((module, Role::TokenRows)) = parse_adapter_name(&saved_name) {
+            if may_be_tied(&format!("{module}.weight"))? {
+                let config = AdapterConfig::read(adapter, &Value::Null)?;
+                let row_length: u64 = tensor.get_tensor().shape.iter().skip(1).product();
+                ranges.extend(config.find_token_indexes(module).iter().map(|row| {
+                    let start = row.saturating_mul(row_length);
+                    start..start.saturating_add(row_length)
+                }));
+            }
+        } else if has_suffix(&saved_name, name)
+            || (has_vocabulary_rows(&saved_name) && may_be_tied(&saved_name)?)
+        {
+            ranges.push(0..element_count);
+        }
+    }
+    Ok(ranges)
 }
 
-/// Returns whether [`has_same_values`] fails for any block of two tensors with one shape.
-fn has_differing_block(left: &FloatTensor, right: &FloatTensor) -> io::Result<bool> {
+/// Returns whether [`has_same_values`] fails for any block of two tensors with one shape, outside
+/// the elements in `ignored_ranges`.
+fn has_differing_block(
+    left: &FloatTensor,
+    right: &FloatTensor,
+    ignored_ranges: &[Range<u64>],
+) -> io::Result<bool> {
     let is_converted = |values: &[f32], sources: &[f32], dtype| {
         let mut sources = sources.to_vec();
         round_values(&mut sources, dtype);
@@ -203,8 +235,14 @@ fn has_differing_block(left: &FloatTensor, right: &FloatTensor) -> io::Result<bo
     };
     let blocks = Vec::from_iter(iter_blocks(0..left.get_tensor().count_elements()));
     let compare_block = |block: Range<u64>| {
-        let (left_values, right_values) =
-            (left.read_values(block.clone())?, right.read_values(block)?);
+        let (mut left_values, mut right_values) =
+            (left.read_values(block.clone())?, right.read_values(block.clone())?);
+        let get_offset = |index: u64| (index.clamp(block.start, block.end) - block.start) as usize;
+        for range in ignored_ranges {
+            for values in [&mut left_values, &mut right_values] {
+                values[get_offset(range.start)..get_offset(range.end)].fill(0.0);
+            }
+        }
         // The first two conditions vectorize, and decide nearly every block.
         Ok(!(is_converted(&left_values, &right_values, left.dtype)
             || is_converted(&right_values, &left_values, right.dtype)
@@ -226,8 +264,9 @@ pub fn check_named_values(adapter: &Source, base: &Arc<CheckpointReader>) -> Res
             && let Some(other_index) = find_counterpart(model.reader.get_layout(), &tensor.name)
             && let Some(actual) = FloatTensor::new(&model.reader, other_index)
             && actual.get_tensor().shape == tensor.shape
-            && has_differing_block(&actual, &expected)?
-            && !may_replace_tensor(adapter, &tensor.name)
+            && has_differing_block(&actual, &expected, &[])?
+            && let replaced_ranges = list_replaced_ranges(adapter, base, &expected)?
+            && has_differing_block(&actual, &expected, &replaced_ranges)?
         {
             return Err(describe_other_base(&name, std::slice::from_ref(&tensor.name)));
         }
