@@ -27,6 +27,6 @@ A second reader found it as strict: the promise is about refused pushes, the com
 `conflicts` counted a duplicate as a push, so it required a duplicate and a push to beat one push. [A duplicate now ranks below a push](bugs/duplicate-push-undoes-simultaneous-rollback.md), so that is a tie.
 On a tie, the check now requires duplicates to beat a deactivation and to lose against a rollback.
 
-It also required the wait of a rollback to succeed if that had won its own slots, and to fail if the other side had changed another slot. Where both apply, [the manual](../docs/reference/versions.md) has the second.
+It also required the wait of a rollback to succeed if that had won its own slots, and to fail if the other side had changed another slot. Where both apply, it now requires the second, which is [an open bug](bugs/rollback-wait-misses-push-to-unchanged-slot.md).
 
 It expected the next revision from a `--resubmit` on the other side of a partition than the retraction, which promise 34 excludes. If a network fault overlaps them, it now checks that push as one of the previous revision.

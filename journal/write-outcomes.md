@@ -65,6 +65,7 @@ A slot write names only its slot's head, so such a push has the same record befo
 
 | Option | Result |
 |---|---|
-| Each slot write names the rollback head, and the `write_id` counts the observed ones | Exact, but it needs a record kind, and a counter for each rollback head in the snapshot |
+| Each slot write names the rollback head, and the `write_id` counts the observed ones | It needs a record kind, and a counter for each rollback head in the snapshot. Any push during a rollback would fail the wait |
 | Compare the live set with the rollback's target | Every later push would fail the wait |
-| **The same, for the contributions without a record that is later than the rollback** | [Chosen](bugs/rollback-wait-misses-push-to-unchanged-slot.md). Clocks decide only the wait's result, and no state |
+| The same, for the contributions without a record that is later than the rollback | [Built and removed](bugs/rollback-wait-misses-push-to-unchanged-slot.md), since clocks failed the waits of served rollbacks |
+| **The push counts as following the rollback** | Chosen. It is a known issue if the push was acknowledged first |

@@ -4,7 +4,7 @@
 //! can add later writes to a wait, and never removes one.
 
 use mergemesh_crdt::{AppliedWrite, OrSet, Record, RecordSet, SlotKey};
-use mergemesh_types::{ContributionSet, Hash};
+use mergemesh_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::ServedPool;
@@ -90,20 +90,6 @@ impl Cutoff {
         !set.is_retracted(id)
             && (is_new || heads().any(|head| !self.covers_write(pool, head)))
             && heads().all(|head| self.is_slot_served(pool, &head.write.slot))
-    }
-
-    /// Returns a contribution in which the live set differs from `version`, and that no retraction and
-    /// no record after the cutoff has changed.
-    pub fn find_earlier_difference(&self, set: &OrSet, version: &ContributionSet) -> Option<Hash> {
-        set.list_differing_ids(version).into_iter().find(|id| {
-            let Some(tag) = set.get_tag(id).filter(|_| !set.is_retracted(id)) else { return false };
-            let slots = set.list_slots(id);
-            let heads = slots.iter().filter_map(|slot| set.get_head_write(slot));
-            (heads.flat_map(|head| set.iter_batch_records(head.batch).take(1)))
-                .chain(tag.decode_adds().map(|(record, _)| record))
-                .chain(set.iter_restriction_records(&tag.payload_hash))
-                .all(|record| self.covers_record(record))
-        })
     }
 
     /// Returns a contribution whose state at the cutoff the served version does not reflect. With

@@ -110,10 +110,6 @@ pub enum Loss {
         "the command has left contribution {0} unchanged, and another write has changed its status or weight; check the listing"
     )]
     ChangedState(Hash),
-    #[error(
-        "a write that the rollback has not observed has changed contribution {0}, so the pool has another version; check the listing, and repeat the command"
-    )]
-    UnobservedWrite(Hash),
     #[error("contribution {0} is {1}; activate it, or pull a version with it by --with")]
     NotLive(Hash, &'static str),
     #[error(

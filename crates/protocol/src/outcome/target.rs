@@ -9,16 +9,15 @@
 use std::num::NonZeroU64;
 
 use mergemesh_crdt::{OrSet, Record, RecordSet, SlotKey};
-use mergemesh_types::{ContributionSet, Hash, SlotPrefix, Weight};
+use mergemesh_types::{Hash, SlotPrefix, Weight};
 use serde::{Deserialize, Serialize};
 
-use super::{Condition, Loss, ServedPool, Write, cutoff::Cutoff};
+use super::{Condition, ServedPool, Write, cutoff::Cutoff};
 use crate::{SlotAck, compute_team_id};
 
 // The last 8 bytes of an id that is not that of a batch.
 const CONTRIBUTION_TAG: u64 = u64::from_be_bytes(*b"wait-one");
 const POOL_TAG: u64 = u64::from_be_bytes(*b"wait-all");
-const ROLLBACK_TAG: u64 = u64::from_be_bytes(*b"waitback");
 const TEAM_TAG: u64 = u64::from_be_bytes(*b"waitteam");
 const PUSH_TAG: u64 = u64::from_be_bytes(*b"waitpush");
 const PRESENCE_TAG: u64 = u64::from_be_bytes(*b"waitlive");
@@ -156,15 +155,15 @@ impl WaitTarget {
         let [batch_prefix, value, detail, tag] = split_words(id);
         let (contribution_prefix, cutoff) = match tag {
             CONTRIBUTION_TAG | PRESENCE_TAG | ABSENCE_TAG => (Some(value), None),
-            POOL_TAG | ROLLBACK_TAG => (None, Some(Cutoff { time_ms: value, team_id: None })),
+            POOL_TAG => (None, Some(Cutoff { time_ms: value, team_id: None })),
             TEAM_TAG | TEAM_ABSENCE_TAG => {
                 (None, Some(Cutoff { time_ms: value, team_id: Some(detail) }))
             }
             _ => return Some(Self { batch_id: Some(id), ..Self::default() }),
         };
         let batch_id = if batch_prefix == NO_BATCH { None } else { find_batch_id(batch_prefix)? };
-        // That word has the weight, or the prefix of a set digest.
-        let detail = if [PRESENCE_TAG, ROLLBACK_TAG].contains(&tag) { 0 } else { detail };
+        // That word has the weight.
+        let detail = if tag == PRESENCE_TAG { 0 } else { detail };
         let is_removal = [TEAM_TAG, TEAM_ABSENCE_TAG].contains(&tag) || detail & 1 == 1;
         let slot_prefix = contribution_prefix.and(NonZeroU64::new(detail >> 1));
         Some(Self { batch_id, contribution_prefix, slot_prefix, cutoff, is_removal, detail: None })
@@ -248,31 +247,6 @@ impl WaitTarget {
         let cutoff = Some(Cutoff::new(records, pool_id, unix_ms, team.map(compute_team_id)));
         Self { batch_id, cutoff, is_removal: team.is_some(), ..Self::default() }
             .encode_id(sort_key.map(|(_, record_id)| record_id))
-    }
-
-    /// Extends the `write_id` of a rollback by the digest of its version.
-    pub fn encode_rollback_digest(write_id: Hash, set_digest: Hash) -> Hash {
-        let [batch_prefix, time_ms, ..] = split_words(write_id);
-        join_words([batch_prefix, time_ms, set_digest.get_prefix(), ROLLBACK_TAG])
-    }
-
-    /// Returns [`Hash::get_prefix`] of the digest that [`Self::encode_rollback_digest`] has added.
-    pub fn decode_rollback_digest(write_id: Hash) -> Option<u64> {
-        let [_, _, prefix, tag] = split_words(write_id);
-        (tag == ROLLBACK_TAG).then_some(prefix)
-    }
-
-    /// Returns why the live set differs from the rollback's `version`, unless later writes are the cause.
-    /// `set` must have every node's records up to the cutoff.
-    pub fn find_rollback_loss(&self, set: &OrSet, version: &ContributionSet) -> Option<Loss> {
-        let batch = self.batch_id.and_then(|id| set.find_batch(id));
-        let record = batch.and_then(|batch| set.iter_batch_records(batch).next());
-        let cutoff = self.cutoff?;
-        // A write during the rollback's replication may be ordered after it.
-        let time_ms = record.map_or(u64::MAX, Record::get_timestamp_ms).min(cutoff.time_ms);
-        Cutoff { time_ms, ..cutoff }
-            .find_earlier_difference(set, version)
-            .map(Loss::UnobservedWrite)
     }
 
     /// Extends the `write_id` of a team's deactivation by [`WaitDetail::TeamAbsence`], unless that is

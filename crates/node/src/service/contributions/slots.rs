@@ -339,16 +339,11 @@ impl Node {
         tracing::info!(pool = %address, %set_digest, slots.changed_count, "rolled back a pool");
         // An unchanged rollback confirms the batch of another request.
         let batch_id = slots.write_id.filter(|_| slots.changed_count > 0);
-        let mut write_id = self.create_wait_id(&pool_id, batch_id, None, &[]);
-        // Otherwise the response already says that the pool has another digest.
-        if slots.concurrent_count == 0 {
-            write_id = self.add_rollback_digest(write_id, set_digest);
-        }
         Ok(RollbackResponse {
             set_digest,
             changed_count: slots.changed_count as u64,
             concurrent_count: slots.concurrent_count as u64,
-            write_id: Some(write_id),
+            write_id: Some(self.create_wait_id(&pool_id, batch_id, None, &[])),
             duplicate: is_duplicate,
             replicas: replicas.to_vec(),
             replica_regions,

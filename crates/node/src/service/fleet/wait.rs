@@ -283,8 +283,7 @@ impl Node {
         }
         let deadline = Instant::now() + Duration::from_secs(timeout);
         let pool_id = self.resolve_pool(address).await?;
-        let write_id = write;
-        let write = match write_id {
+        let write = match write {
             Some(write_id) => self.resolve_wait_target(pool_id, write_id, deadline).await?,
             None => WaitTarget::default(),
         };
@@ -300,12 +299,7 @@ impl Node {
         let mut is_served = self.wait_for_node(pool_id, condition, deadline).await?;
         if scope == Some(WaitScope::Fleet) {
             let allow_unreachable = parameters.allow_unreachable;
-            let result =
-                self.wait_for_fleet(pool_id, condition, allow_unreachable, deadline).await?;
-            if result.complete {
-                self.check_rollback((address, pool_id), write_id, write).await?;
-            }
-            return Ok(result);
+            return self.wait_for_fleet(pool_id, condition, allow_unreachable, deadline).await;
         } else if is_served && self.needs_evidence(pool_id, condition) {
             is_served = self.synchronize_until(deadline).await
                 && self.wait_for_node(pool_id, condition, deadline).await?;

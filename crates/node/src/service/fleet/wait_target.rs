@@ -1,7 +1,6 @@
 //! The `write_id` of a response.
 
-use mergemesh_api::{ApiError, ErrorCode, PoolAddress, get_unix_time_ms};
-use mergemesh_crdt::OrSet;
+use mergemesh_api::get_unix_time_ms;
 use mergemesh_protocol::{WaitTarget, WriteAck};
 use mergemesh_types::{ContributionSet, Hash};
 
@@ -32,35 +31,6 @@ impl Node {
         pool.map_or(write_id, |pool| {
             WaitTarget::encode_team_absence(core.get_records(), &pool.contributions, write_id)
         })
-    }
-
-    /// See [`WaitTarget::encode_rollback_digest`]. The previous release cannot wait for such an id.
-    pub(crate) fn add_rollback_digest(&self, write_id: Hash, set_digest: Hash) -> Hash {
-        match self.read_state().core.is_finalized(7) {
-            true => WaitTarget::encode_rollback_digest(write_id, set_digest),
-            false => write_id,
-        }
-    }
-
-    /// Gives `conflict` if `write_id` is that of a rollback which has missed an earlier write. This node
-    /// must have every node's records up to the cutoff of `target`.
-    pub(super) async fn check_rollback(
-        &self,
-        (address, pool_id): (&PoolAddress, Hash),
-        write_id: Option<Hash>,
-        target: WaitTarget,
-    ) -> Result<(), ApiError> {
-        let Some(prefix) = write_id.and_then(WaitTarget::decode_rollback_digest) else {
-            return Ok(());
-        };
-        let set_digest = self.find_digest(address, prefix).await?;
-        if self.find_served(pool_id, set_digest).is_some() {
-            return Ok(());
-        }
-        let version = self.describe_digest(pool_id, set_digest).await?.contributions;
-        let find_loss = |set: &OrSet| target.find_rollback_loss(set, &version);
-        let loss = self.run_bulk_read(|| self.read_set(address, &pool_id, find_loss)).await?;
-        loss.map_or(Ok(()), |loss| Err(ApiError::new(ErrorCode::Conflict, loss)))
     }
 
     /// Gives `ack` the result of [`WaitTarget::encode_contribution_write`].
