@@ -109,3 +109,33 @@ fn a_lookup_names_the_node_and_the_file_of_an_unreadable_history() {
         );
     }
 }
+
+#[test]
+fn an_unreadable_history_does_not_end_the_search_for_a_version_of_another_pool() {
+    let cluster = TestCluster::start_with_pool();
+    let parent_digest = push_version(&cluster, 2.0).set_digest;
+    push_version(&cluster, 3.0);
+    let list_pool_paths = || {
+        let entries = fs::read_dir(cluster.get_path("data/node-1/history")).into_iter().flatten();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().path()))
+    };
+    wait_until_equal(|| list_pool_paths().len(), 1);
+    let source_paths = list_pool_paths();
+    cluster.run_json("pool fork chat next --fold --wait fleet");
+    wait_until_equal(|| list_pool_paths().len(), 2);
+    let fork_path = list_pool_paths().into_iter().find(|path| !source_paths.contains(path));
+    // Every read of a directory fails, also for root.
+    let segment_name = format!("variants/{:020}", 1);
+    fs::create_dir_all(fork_path.unwrap().join(&segment_name)).unwrap();
+
+    for node_index in [0, 1] {
+        let build_request = |digest: &str| {
+            let request_line = format!("GET /v1/pools/next/manifest?version={digest}");
+            cluster.build_request(node_index, &request_line)
+        };
+        assert_error(build_request(&"0".repeat(64)), 500, "internal", &segment_name);
+        assert_error(build_request(&parent_digest), 404, "version_not_found", &parent_digest);
+    }
+    cluster.write_checkpoint("late.safetensors", 7.0);
+    cluster.run_json(&format!("push next late.safetensors --checkpoint --parent {parent_digest}"));
+}

@@ -75,7 +75,8 @@ impl Node {
     }
 
     /// Replaces `version_not_found` by the read error of this node or a peer, if that may hide the
-    /// digest with `prefix`.
+    /// digest with `prefix`. The code stays if another pool has that digest, since a push or a fork
+    /// then continues its search there.
     pub(super) async fn check_absence<T>(
         &self,
         search_result: Result<T, ApiError>,
@@ -92,6 +93,9 @@ impl Node {
             cause = decode_rows::<String>(&result).next().map(|(_, cause)| cause);
         }
         let Some(cause) = cause else { return search_result };
+        if self.is_digest_in_other_pool(pool_id, prefix).await? {
+            return search_result;
+        }
         let version = format!("{:016x}", prefix.swap_bytes());
         let message = format!("no readable history has version {version}, and {cause}");
         Err(ApiError::new(ErrorCode::Internal, message))

@@ -23,7 +23,7 @@ use crate::{
 const MAX_LOGGED_VERSION_COUNT: usize = 10_000;
 /// The fleet is asked for a version in this many pools, since each question uses up a rate limit.
 /// As many histories are read.
-const MAX_SEARCH_COUNT: usize = 16;
+pub(crate) const MAX_SEARCH_COUNT: usize = 16;
 
 /// A base in canonical form.
 pub(super) struct OpenBase {

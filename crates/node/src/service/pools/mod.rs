@@ -2,7 +2,7 @@
 
 pub(super) mod ancestry;
 pub(super) mod base;
-mod base_versions;
+pub(super) mod base_versions;
 pub(super) mod bundle;
 pub(super) mod create;
 pub(super) mod fork;
