@@ -1,12 +1,15 @@
 //! Checks of the responses to writes to slots and channels.
 
 use super::{
-    Check, Checker, format_time, registers::RegisterWrite, slots::SlotRegisters, writes::Attempt,
+    Check, Checker, format_time,
+    registers::{Register, RegisterWrite},
+    slots::SlotRegisters,
+    writes::Attempt,
 };
 use crate::{
     history::Timed,
     record::{Response, ShortHash, WriteKind},
-    slots::{GuardedAction, GuardedWrite, PushTarget},
+    slots::{GuardedAction, GuardedWrite, PushTarget, TargetVersion},
 };
 
 /// Lists the contributions that `action` saves or makes live.
@@ -16,7 +19,7 @@ fn list_required_ids(action: &GuardedAction) -> Vec<ShortHash> {
 }
 
 impl Checker<'_> {
-    pub(super) fn check_guarded_writes(&self) {
+    pub(super) fn check_guarded_writes(&self, registers: &SlotRegisters) {
         for write in &self.history.guarded_writes {
             let describe = || {
                 let (GuardedWrite { action, node, .. }, time) = (&write.value, write.time);
@@ -30,13 +33,18 @@ impl Checker<'_> {
                 response: &write.response,
                 describe: &describe,
             });
-            self.check_guarded_response(write, &|| {
+            self.check_guarded_response(registers, write, &|| {
                 format!("{} got {:?}", describe(), write.response)
             });
         }
     }
 
-    fn check_guarded_response(&self, write: &Timed<GuardedWrite>, describe: &dyn Fn() -> String) {
+    fn check_guarded_response(
+        &self,
+        registers: &SlotRegisters,
+        write: &Timed<GuardedWrite>,
+        describe: &dyn Fn() -> String,
+    ) {
         let (action, end) = (&write.action, write.get_end());
         let mut ids = list_required_ids(action);
         if let Response::Acknowledged { is_duplicate: false, .. } = write.response
@@ -63,7 +71,7 @@ impl Checker<'_> {
         let is_documented = match &write.response {
             Response::Error { status, code, .. } => match (status, code.as_str()) {
                 (409, "retracted") => is_retracted(),
-                (409, "conflict") => self.may_conflict(write),
+                (409, "conflict") => self.may_conflict(registers, write),
                 (410, "version_gone") if target.is_none() => {
                     self.require(Check::ReplacedIsRetained, may_be_gone(), describe);
                     true
@@ -132,25 +140,61 @@ impl Checker<'_> {
         }
     }
 
-    /// Returns true if `write` selects a delta that an earlier request may have selected already.
-    pub(super) fn may_be_repetition(&self, write: &Timed<GuardedWrite>) -> bool {
-        let get_selected = |it: &GuardedAction| match it {
-            GuardedAction::Push(delta, _) | GuardedAction::Activate(delta) => {
-                Some((delta.slot, delta.index))
-            }
-            _ => None,
+    /// Returns true if `write` selects a delta that another request may have selected, and that no
+    /// push is known to have replaced since. `register` is that of the delta's slot.
+    pub(super) fn may_be_repetition(
+        &self,
+        register: &Register,
+        write: &Timed<GuardedWrite>,
+    ) -> bool {
+        let (GuardedAction::Push(delta, _) | GuardedAction::Activate(delta)) = &write.action else {
+            return false;
         };
-        get_selected(&write.action).is_some_and(|delta| {
-            self.history.guarded_writes.iter().any(|other| {
-                other.request_id != write.request_id
-                    && other.time <= write.get_end()
-                    && get_selected(&other.action) == Some(delta)
+        let is_earlier = |other: &Timed<GuardedWrite>| {
+            other.request_id != write.request_id && other.time <= write.get_end()
+        };
+        let is_uploaded = self.history.guarded_writes.iter().any(|other| {
+            is_earlier(other)
+                && other.response.may_take_effect()
+                && other.action.get_upload() == Some(delta)
+        });
+        let (value, writes) = (Some(delta.get_contribution_id().into()), &register.writes);
+        let own_index = writes.iter().position(|it| it.get_first().request_id == write.request_id);
+        // Another kind of write may have changed nothing, and then left no record.
+        let is_replaced = |index| {
+            writes.iter().enumerate().any(|(later, push)| {
+                push.is_push()
+                    && push.value != value
+                    && register.precedes(index, later)
+                    && own_index.is_some_and(|own| register.precedes(later, own))
             })
-        })
+        };
+        is_uploaded
+            && writes.iter().enumerate().any(|(index, other)| {
+                other.value == value && is_earlier(other.get_first()) && !is_replaced(index)
+            })
+    }
+
+    /// Returns true if `write` may be a repetition in a slot that a rollback to `version` changes.
+    fn may_refuse_rollback(
+        &self,
+        registers: &SlotRegisters,
+        write: &Timed<GuardedWrite>,
+        version: &TargetVersion,
+    ) -> bool {
+        let Some(delta) = write.action.get_delta() else { return false };
+        let Some(register) = registers.get(&delta.slot) else { return false };
+        // A deactivation may have cancelled the repetition, so that the rollback selects its delta again.
+        let is_changed = !version.members.contains(&delta.get_contribution_id().into())
+            || register
+                .writes
+                .iter()
+                .any(|it| it.get_first().action == GuardedAction::Deactivate(*delta));
+        is_changed && self.may_be_repetition(register, write)
     }
 
     /// Returns true if another write may have changed the head, or replaced the named contribution.
-    fn may_conflict(&self, write: &Timed<GuardedWrite>) -> bool {
+    fn may_conflict(&self, registers: &SlotRegisters, write: &Timed<GuardedWrite>) -> bool {
         let is_related = |other: &GuardedAction| match (&write.action, other) {
             (
                 GuardedAction::Promote { channel, .. },
@@ -166,8 +210,8 @@ impl Checker<'_> {
                 && other.time <= write.get_end() + self.tolerance
                 && other.response.may_take_effect()
                 && (is_related(&other.action)
-                    || matches!(write.action, GuardedAction::Rollback(_))
-                        && self.may_be_repetition(other))
+                    || matches!(&write.action, GuardedAction::Rollback(version)
+                        if self.may_refuse_rollback(registers, other, version)))
         });
         let names_id = matches!(
             write.action,

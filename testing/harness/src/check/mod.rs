@@ -198,7 +198,7 @@ pub fn run_checks(history: &History, should_fold: bool) -> Result<Verdict> {
     let registers = checker.build_slot_registers();
     checker.replacement_times = checker.index_replacements(&registers);
     checker.check_writes();
-    checker.check_guarded_writes();
+    checker.check_guarded_writes(&registers);
     checker.check_slots(&registers);
     checker.check_lost_conflicts(&registers);
     checker.check_listings();

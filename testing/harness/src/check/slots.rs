@@ -350,7 +350,7 @@ impl<'a> Checker<'a> {
         let is_beaten = |write: &RegisterWrite| {
             write.is_rollback()
                 && (saved_pushes.iter()).any(|push| {
-                    push.shares_head(write) && !self.may_be_repetition(push.get_first())
+                    push.shares_head(write) && !self.may_be_repetition(register, push.get_first())
                 })
         };
         for (value, node) in values {

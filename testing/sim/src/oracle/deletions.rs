@@ -332,8 +332,9 @@ impl World {
                     self.report.eviction_count += 1;
                     self.excuse_eviction(node, hash);
                 }
+                let now = self.now;
                 let Some(Process { observation, .. }) = self.get_process(node) else { return };
-                observation.evicted_files.extend(is_eviction.then_some(file.file_id));
+                observation.evicted_files.extend(is_eviction.then_some((file.file_id, now)));
                 for (output_file, is_evicted) in &mut observation.rebase_outputs {
                     *is_evicted |= output_file.blob.get_payload().hash == hash;
                 }

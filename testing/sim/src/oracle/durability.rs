@@ -333,7 +333,8 @@ impl World {
         }
         let mut replicas = named_nodes;
         replicas.retain(|node| {
-            subject.is_intact_on(&self.hosts[*node].disk) && !self.is_evicting_blob(*node, subject)
+            subject.is_intact_on(&self.hosts[*node].disk)
+                && !self.is_evicting_blob(*node, subject, start_time)
         });
         // Of several clones, the acknowledgement does not say which one is the replica.
         let count_clones = |node: usize| {
@@ -357,11 +358,12 @@ impl World {
         }
     }
 
-    /// Returns whether the disk has yet to delete an evicted file that `subject` needs. A later write may
-    /// permit that eviction between a replica's answer and the acknowledgement.
-    fn is_evicting_blob(&self, node: usize, subject: Subject) -> bool {
+    /// Returns whether the disk has yet to delete a file that `subject` needs, and that was evicted since
+    /// `start_time`. A later write may permit that between a replica's answer and the acknowledgement.
+    fn is_evicting_blob(&self, node: usize, subject: Subject, start_time: Duration) -> bool {
         let host = &self.hosts[node];
-        let file_ids = host.process.iter().flat_map(|it| &it.observation.evicted_files);
+        let evictions = host.process.iter().flat_map(|it| &it.observation.evicted_files);
+        let file_ids = evictions.filter(|(_, time)| **time >= start_time).map(|(id, _)| id);
         let mut hashes = file_ids.filter_map(|id| host.disk.files.get(id)?.content_hash);
         hashes.any(|hash| subject.needs_blob(&host.disk.log.ledger, hash))
     }

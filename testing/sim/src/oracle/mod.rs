@@ -223,8 +223,8 @@ pub(crate) struct Observation {
     unverified_files: BTreeSet<u64>,
     /// The output file of each running rebase, and whether its payload has been deleted since it started.
     rebase_outputs: Vec<(BlobFile, bool)>,
-    /// The ids of the files that the process has evicted, which the disk may not have deleted yet.
-    evicted_files: BTreeSet<u64>,
+    /// By file id, when the process evicted a file, which the disk may not have deleted yet.
+    evicted_files: BTreeMap<u64, Duration>,
     /// When the driver last reported a lack of disk space, and whether that was for a manifest.
     space_request: Option<(Duration, bool)>,
     /// Since when each held link has been retracted, while no write has run on the process.

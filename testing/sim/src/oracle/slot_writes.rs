@@ -52,7 +52,10 @@ fn are_selections_unchanged(slots: &SlotLedger, part: &SlotBatchPart) -> bool {
     let mut selections = part.writes.iter().filter(|write| write.action == SlotAction::Select);
     selections.all(|SlotWrite { slot, contribution_id: id, weight, .. }| {
         slots.list_selecting_slots(*id).contains(slot)
-            && slots.get_head(slot).is_none_or(|head| head.content.weight == *weight)
+            && match slots.get_head(slot) {
+                Some(head) => head.content.weight == *weight,
+                None => slots.has_plain_push(slot, *id, *weight),
+            }
     })
 }
 
@@ -193,5 +196,49 @@ impl World {
         let ids = writes.iter().filter(|_| is_unique).filter_map(|write| write.get_selected_id());
         let pushes = ids.filter_map(|id| self.oracle.get_tag(pool_id, &id)).map(Subject::Push);
         pushes.chain([Subject::Batch { pool_id, write_id }]).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mergemesh_crdt::{Add, Operation, Record};
+    use mergemesh_types::{BlobRef, Weight};
+
+    use super::*;
+
+    #[test]
+    fn a_repetition_of_a_plain_push_needs_the_weight_of_its_own_slot() {
+        let (pool_id, payload) = (Hash([1; 32]), BlobRef { hash: Hash([2; 32]), size: 1000 });
+        let contribution_id = derive_contribution_id(&payload.hash, 0);
+        let other_weight: Weight = "0.5".parse().unwrap();
+        let mut ledger = Ledger::default();
+        for (team, weight) in [("a", Weight::ONE), ("b", other_weight)] {
+            let add = Add { pool_id, payload, revision: 0, weight, team: team.into(), label: None };
+            ledger.apply_record(&Record::new(0, &Operation::Add(add)));
+        }
+        let is_unchanged = |team: &str, weight| {
+            let slot = SlotKey::for_implicit(team.into(), contribution_id);
+            let write = SlotWrite {
+                observed_head: slot.compute_initial_head(),
+                slot,
+                previous_id: None,
+                major: 0,
+                minor: 1,
+                action: SlotAction::Select,
+                contribution_id,
+                weight,
+            };
+            let part = SlotBatchPart {
+                pool_id,
+                write_id: Hash([3; 32]),
+                batch_id: Hash([4; 32]),
+                part_index: 0,
+                part_count: 1,
+                writes: vec![write],
+            };
+            are_selections_unchanged(ledger.get_slots(&pool_id).unwrap(), &part)
+        };
+        assert!(is_unchanged("a", Weight::ONE) && is_unchanged("b", other_weight));
+        assert!(!is_unchanged("a", other_weight) && !is_unchanged("b", Weight::ONE));
     }
 }

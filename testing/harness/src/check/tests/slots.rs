@@ -585,3 +585,41 @@ fn a_rollback_gives_a_conflict_beside_a_repetition_and_not_beside_a_first_push()
         });
     }
 }
+
+#[test]
+fn only_an_unchanged_activation_in_a_slot_that_a_rollback_changes_explains_its_conflict() {
+    for (delta, target, expected) in [
+        (4, [1, 3, 6], &[][..]),
+        (4, [1, 4, 6], &[DocumentedResponse]),
+        (3, [1, 4, 6], &[DocumentedResponse]),
+    ] {
+        assert_slot_failures(expected, |builder| {
+            builder.add_guarded(40.0, Activate(builder.get_slot_delta(delta)));
+            builder.publish_everywhere(40.5, &[1, delta, 7]);
+            let rollback = Rollback(builder.build_version(&target));
+            builder.add_guarded(40.05, rollback).response = build_error(409, "conflict");
+        });
+    }
+}
+
+#[test]
+fn a_rollback_may_beat_only_the_push_of_a_delta_that_its_slot_still_selects() {
+    for (delta, target, expected) in [(4, 3, &[][..]), (3, 4, &[PushBeatsRollback])] {
+        assert_slot_failures(expected, |builder| {
+            let head_read = builder.add_guarded(40.0, builder.build_push(delta)).head_read.clone();
+            let rollback = Rollback(builder.build_version(&[1, target, 6]));
+            builder.add_guarded(40.0, rollback).head_read = head_read;
+            builder.publish_everywhere(40.5, &[1, target, 6]);
+        });
+    }
+}
+
+#[test]
+fn a_refused_activation_does_not_let_a_rollback_beat_a_push() {
+    assert_slot_failures(&[PushBeatsRollback], |builder| {
+        let activation = Activate(builder.get_slot_delta(5));
+        builder.add_guarded(35.0, activation).response = build_error(404, "not_observed");
+        builder.add_push_against_rollback();
+        builder.publish_everywhere(40.5, &[1, 3, 6]);
+    });
+}

@@ -6,8 +6,8 @@ use super::*;
 use crate::{Scenario, disk::Name};
 
 /// Node 0 replaces its base by an unsynced file, which is a repair of a flip if `is_repaired`.
-/// The oracle has accepted the deletion of the old file as an eviction if `is_evicted`.
-fn check_late_deletion(is_repaired: bool, is_evicted: bool) -> Result<(), Check> {
+/// The oracle has accepted the deletion of the old file as an eviction `eviction_age` before the write.
+fn check_late_deletion(is_repaired: bool, eviction_age: Option<Duration>) -> Result<(), Check> {
     let mut world = World::new(Scenario::create_scale_test(0, 3), None);
     world.start_joined_fleet().unwrap();
     let pool_id = world.create_pool_everywhere("pool").unwrap();
@@ -24,7 +24,8 @@ fn check_late_deletion(is_repaired: bool, is_evicted: bool) -> Result<(), Check>
     assert!(new_file.check_hashes(blob.hash) && !new_file.is_durable());
     new_file.was_damaged = is_repaired;
     disk.files.get_mut(&file_id).unwrap().is_being_deleted = true;
-    world.get_process(0).unwrap().observation.evicted_files.extend(is_evicted.then_some(file_id));
+    let eviction = eviction_age.map(|age| (file_id, world.now - age));
+    world.get_process(0).unwrap().observation.evicted_files.extend(eviction);
 
     let ack = WriteAck {
         unstored_ids: Vec::new(),
@@ -43,7 +44,8 @@ fn check_late_deletion(is_repaired: bool, is_evicted: bool) -> Result<(), Check>
 
 #[test]
 fn only_an_eviction_or_damage_of_its_replacement_excuses_the_deletion_of_the_last_durable_file() {
-    assert_eq!(check_late_deletion(true, false), Ok(()));
-    assert_eq!(check_late_deletion(false, true), Ok(()));
-    assert_eq!(check_late_deletion(false, false), Err(Check::NoLostWrite));
+    assert_eq!(check_late_deletion(true, None), Ok(()));
+    assert_eq!(check_late_deletion(false, Some(Duration::ZERO)), Ok(()));
+    assert_eq!(check_late_deletion(false, Some(Duration::from_secs(1))), Err(Check::NoLostWrite));
+    assert_eq!(check_late_deletion(false, None), Err(Check::NoLostWrite));
 }

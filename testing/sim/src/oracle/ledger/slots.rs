@@ -355,6 +355,11 @@ impl SlotLedger {
         heads.chain(self.iter_plain_pushes(id).map(|push| &push.slot)).collect()
     }
 
+    /// Returns whether a plain push selects the contribution in `slot` with `weight`.
+    pub fn has_plain_push(&self, slot: &SlotKey, id: Hash, weight: Weight) -> bool {
+        self.iter_plain_pushes(id).any(|push| push.slot == *slot && push.weight == weight)
+    }
+
     pub fn get_plain_weight(&self, id: Hash) -> Option<Weight> {
         self.iter_plain_pushes(id).next().map(|push| push.weight)
     }
