@@ -47,3 +47,6 @@ Each stricter rule has a test of both outcomes.
 | `is_evicting_blob` | The eviction follows the write's start | It may still precede the replica's answer |
 
 The remarks on `a_rollback_is_lost_…`, `oracle/errors.rs` and `workload/admin.rs` were not part of these corrections.
+
+The scenario `slots-across-partition` failed once under the heavy load: a duplicate of the load had followed the read of its rollback's heads, which gives
+the documented `conflict`. The narrowed check accepted that history. A scenario now repeats such a rollback with new heads, at most 3 times, which no second reader has seen.

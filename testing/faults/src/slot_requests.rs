@@ -14,6 +14,9 @@ use mergemesh_types::Hash;
 
 use crate::{context::Context, requests::PROGRESS_TIMEOUT};
 
+/// How often a scenario repeats a rollback that gives `conflict`, each time with new heads.
+const MAX_ROLLBACK_RETRY_COUNT: usize = 3;
+
 impl Context {
     /// Returns a request without a body or a head.
     pub fn create_request(&self, action: GuardedAction) -> GuardedRequest {
@@ -103,8 +106,17 @@ impl Context {
         request: GuardedRequest,
         node: usize,
     ) -> Result<GuardedRequest> {
-        let request = self.fix_heads(request, node).await?;
-        let response = self.complete_guarded(&request, node).await?;
+        let mut request = self.fix_heads(request, node).await?;
+        let mut response = self.complete_guarded(&request, node).await?;
+        // A duplicate of the load may follow the read of a rollback's heads. The checker verifies that cause.
+        for _ in 0..MAX_ROLLBACK_RETRY_COUNT {
+            let is_rollback = matches!(request.action, GuardedAction::Rollback(_));
+            if !is_rollback || response.get_error_code() != Some("conflict") {
+                break;
+            }
+            request = self.fix_heads(self.create_request(request.action), node).await?;
+            response = self.complete_guarded(&request, node).await?;
+        }
         ensure!(
             response.is_acknowledged(),
             "node {node} gave {response:?} for {:?}",
