@@ -192,6 +192,7 @@ A script that a Rust or Python test covers is deleted from `testing/cases/bugs`.
 - [Review of replaced checks for reservations, seeds and memory](review-of-replaced-checks-for-reservations.md)
 - [Review of replaced checks for inputs](review-of-replaced-checks-for-inputs.md)
 - [Review of replaced checks for duplicates](review-of-replaced-checks-for-duplicates.md)
+- [Review of replaced checks for teams and histories](review-of-replaced-checks-for-teams.md)
 - [The baseline](baseline.md)
 - [Benchmarks on hundreds of machines](large-benchmarks.md)
 - [Earlier benchmarks](earlier-benchmarks.md)

@@ -50,3 +50,12 @@ The remarks on `a_rollback_is_lost_…`, `oracle/errors.rs` and `workload/admin.
 
 The scenario `slots-across-partition` failed once under the heavy load: a duplicate of the load had followed the read of its rollback's heads, which gives
 the documented `conflict`. The narrowed check accepted that history. A scenario now repeats such a rollback with new heads, at most 3 times, which no second reader has seen.
+
+## The repeated rollback
+
+Another model read the two checks that the review itself had changed.
+
+| Check | Verdict |
+|---|---|
+| `save_guarded` (`c18de395`) | **A retry that was added after a failure.** The scenario no longer requires that a rollback succeeds at its first attempt, which held for 3e43869e. The refusal is the recorded cost of ordering duplicates, and the history checker still reports each `conflict` without such a duplicate |
+| `only_an_eviction_or_damage_of_its_replacement…` | Stricter: it keeps its three cases, and adds an eviction before the write |

@@ -163,9 +163,16 @@ class Checker:
             and is_saved(other)
             and other["time"] <= command["start"]
         ]
-        if retractions and all(
-            self.list_faults(other["start"], command["time"], NETWORK_FAULTS) for other in retractions
-        ):
+
+        def may_be_missed(retraction: Entry) -> bool:
+            wait = (retraction["body"] or {}).get("wait") or {}
+            return (
+                len({*retraction["nodes"], *command["nodes"]}) > 1
+                and wait.get("serving_count", 0) < self.clone_node
+                and bool(self.list_faults(retraction["start"], command["time"], NETWORK_FAULTS - {"drop_payloads"}))
+            )
+
+        if retractions and all(map(may_be_missed, retractions)):
             operation |= {"id": previous_id, "revision": body["revision"]}
 
     def list_faults(

@@ -28,10 +28,10 @@ def list_slot_winners(kinds: list[list[str]]) -> list[int]:
     counts = [sum(kind in SELECTING_KINDS for kind in side) for side in kinds]
     suffixes = [set(itertools.takewhile(lambda kind: kind not in SELECTING_KINDS, reversed(side))) for side in kinds]
     for side in (0, 1):
-        if counts[0] == counts[1] and suffixes[side] == {"confirm"}:
-            if "rollback" in suffixes[1 - side]:
+        if counts[0] == counts[1] and "confirm" in suffixes[side]:
+            if "rollback" in suffixes[1 - side] and suffixes[side] == {"confirm"}:
                 return [1 - side]
-            if "confirm" not in suffixes[1 - side]:
+            if not {"confirm", "rollback"} & suffixes[1 - side] and suffixes[side] <= {"confirm", "rollback"}:
                 return [side]
     return list_winners(counts, list(map(bool, kinds)))
 
