@@ -42,6 +42,8 @@ const MAX_REPETITION_DELAY: Duration = Duration::from_secs(3600);
 pub(crate) struct HistoryCopyState {
     /// The value of [`Core::count_catch_ups`] at the start of the last complete copy.
     catch_up_count: AtomicU64,
+    /// The same, for the last copy that has asked its peers once.
+    first_pass_count: AtomicU64,
     /// One copy runs at a time, so that no manifest is stored twice.
     lock: tokio::sync::Mutex<()>,
 }
@@ -63,6 +65,8 @@ pub(super) enum HistoryQuestion {
     CopyFrom { node_id: Hash },
     /// Answered with whether the receiver has completed its own copy.
     IsCopyComplete,
+    /// Answered with whether the receiver has caught up, and has yet to ask its peers once.
+    IsInFirstPass,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -134,6 +138,8 @@ struct InitialCopy {
     answered_ids: HashSet<Hash>,
     /// A peer that has no history, or is still copying, may be as new as this node, and does not count.
     source_count: usize,
+    /// Those that have answered without counting.
+    non_source_ids: Vec<Hash>,
     has_silent_peer: bool,
     /// After a union, a single peer may have the other fleet's history.
     asks_every_peer: bool,
@@ -235,6 +241,11 @@ impl Node {
             HistoryQuestion::IsCopyComplete => {
                 let core = &node.read_state().core;
                 encode_value(&(core.is_caught_up() && node.0.history_copy.is_complete(core)))
+            }
+            HistoryQuestion::IsInFirstPass => {
+                let core = &node.read_state().core;
+                let pass_count = node.0.history_copy.first_pass_count.load(Ordering::Relaxed);
+                encode_value(&(core.is_caught_up() && pass_count != core.count_catch_ups()))
             }
         })
     }
@@ -382,12 +393,37 @@ impl Node {
                 copy.has_silent_peer = true;
             } else {
                 copy.answered_ids.insert(node_id);
-                copy.source_count += usize::from(result.unwrap_or(false));
+                match result {
+                    Ok(true) => copy.source_count += 1,
+                    Ok(false) => copy.non_source_ids.push(node_id),
+                    Err(_) => {}
+                }
             }
         }
     }
 
-    async fn complete_copy(&self, mut copy: InitialCopy, sources: &mut Sources) {
+    /// Copies what the peers have got in their own first pass, since the only history may be on a node
+    /// to which this one has no link. A first pass waits for no other copy, so the waits form no cycle.
+    async fn run_second_pass(
+        &self,
+        mut copy: InitialCopy,
+        sources: &mut Sources,
+        deadline: Instant,
+    ) {
+        for node_id in std::mem::take(&mut copy.non_source_ids) {
+            if copy.has_enough_sources() || Instant::now() >= deadline {
+                return;
+            }
+            let ask_peer = || self.ask_peer(node_id, HistoryQuestion::IsInFirstPass);
+            while Instant::now() < deadline && matches!(ask_peer().await, Ok(Some(true))) {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            let result = self.copy_from_source(node_id, sources).await;
+            copy.source_count += usize::from(result.unwrap_or(false));
+        }
+    }
+
+    async fn run_first_pass(&self, copy: &mut InitialCopy, sources: &mut Sources) {
         if self.list_history_pool_ids().is_empty() {
             // A peer's unread records may have pools.
             return sources.pending_ids.extend(self.list_peer_ids());
@@ -397,7 +433,7 @@ impl Node {
             if copy.has_silent_peer {
                 tokio::time::sleep(ROUND_DELAY).await;
             }
-            self.copy_from_peers(&mut copy, sources).await;
+            self.copy_from_peers(copy, sources).await;
         }
     }
 
@@ -430,11 +466,11 @@ impl Node {
         while node.repeat_copies_until_catch_up(catch_up_count, &mut sources).await {
             catch_up_count = node.read_state().core.count_catch_ups();
             let asks_every_peer = catch_up_count > 1;
-            node.complete_copy(
-                InitialCopy { asks_every_peer, ..InitialCopy::default() },
-                &mut sources,
-            )
-            .await;
+            let mut copy = InitialCopy { asks_every_peer, ..InitialCopy::default() };
+            let deadline = Instant::now() + SILENT_PEER_TIMEOUT;
+            node.run_first_pass(&mut copy, &mut sources).await;
+            node.0.history_copy.first_pass_count.store(catch_up_count, Ordering::Relaxed);
+            node.run_second_pass(copy, &mut sources, deadline).await;
             node.0.history_copy.catch_up_count.store(catch_up_count, Ordering::Relaxed);
         }
     }
