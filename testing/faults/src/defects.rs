@@ -68,6 +68,8 @@ pub fn build_defective_binary() -> Result<PathBuf> {
     let directory = Path::new(WORKSPACE_PATH).canonicalize()?.join("target/defects");
     eprintln!("building the defective product in {}", directory.display());
     let mut command = Command::new(env!("CARGO"));
+    // Otherwise rustup compiles a dependency with the toolchain that its own files name.
+    command.envs(option_env!("RUSTUP_TOOLCHAIN").map(|name| ("RUSTUP_TOOLCHAIN", name)));
     command.args(["build", "--quiet", "--release", "--locked", "--bin", "mergemesh"]);
     command.args(["--features", "mergemesh-cli/defects", "--target-dir"]).arg(&directory);
     let status = command.current_dir(WORKSPACE_PATH).status()?;
