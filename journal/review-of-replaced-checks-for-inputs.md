@@ -15,3 +15,18 @@ With the client and the binary of `e8ef01d0`, 11 cases failed, including all fou
 | The `runs` fixture, its accepted cases, and `rank_program.py` | The cases `sharded_lora` and `last_row`, and an option that is off by default | As strict. No earlier case or assertion has changed |
 
 The rule behind the cases `UnflaggedBuffer` and `UnflaggedAlias` was [reverted later](bugs/live-update-restores-tensors-that-are-no-caches.md), and so were those cases.
+
+## Later rounds, hedges and pauses
+
+Another independent model-run review read these at `975803df`.
+
+This is an independent model-run review of `b672cbb3`, `76cb1433`, `4c69bf68`, `975803df`, `2c6963b5` and `43134cd7` against `e8ef01d0`.
+At `975803df`, `test_replaced_weights.py`, `test_derived_state.py` and the merged-adapter and classifier tests of `test_parents.py` gave 95 passed and 7 expected failures. The Rust tests were read, but not run.
+
+| Test | Change | As strict as at `e8ef01d0`? |
+|---|---|---|
+| `serves_without_being_a_replica_and_leaves_at_sigterm` | `start_ephemeral_node` takes flags, which are empty here | Yes. The command and the assertions are the same |
+| `test_a_module_with_a_cache_equals_a_fresh_load` | The cold `UnflaggedBuffer` is a strict `xfail` again. `UnflaggedAlias` and the warm `xfail` are removed | Yes. Its cases are those of `e8ef01d0`. It is weaker than at `7059144e`, whose fix was reverted, and the README lists that bug |
+| `test_push_refuses_other_rows_unless_the_adapter_replaces_them` | The refusal is also required with a saved head and with another trainable token | Stricter. It is newer than `e8ef01d0`, and keeps all of its earlier cases |
+| The other tests in `test_parents.py` and `test_replaced_weights.py` | Only imports and new tests. Five new cases are strict `xfail`s with `raises` | Yes |
+| `publish/tests.rs` and `write/tests/regions.rs` | These commits only add tests | Yes |

@@ -12,3 +12,6 @@
 - **Saved heads and tokens.** An independent model-run test of that fix found that a saved head, or any trainable token, exempted every tensor outside the layers. Now a saved matrix exempts only itself and its copies in the base,
   and `trainable_token_indices` only the listed rows. A differing tensor is read once more. The tests are the first one above and `test_push_accepts_other_rows_that_an_adapter_replaces_in_tied_matrices`.
 - **Limit.** A resized matrix has only the sample. If the base has no tensor with the name of the saved embedding or head, as after a loader's renaming, that counts as tied to each tensor outside the layers.
+
+An independent model-run test of `975803df` showed the limit for a renamed head on GPT-NeoX: with `lm_head` in `modules_to_save`, the served model lacks a changed embedding row, as with 3e43869e.
+`saved_renamed_head_hides_other_embedding_rows` is its expected failure.
