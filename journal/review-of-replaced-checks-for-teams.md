@@ -14,3 +14,6 @@ An independent model-run review read these checks at `a3df5d79`. It wrote none o
 The first two rows were checked by calling the functions, and the others by reading.
 
 The first two rows are corrected as the review asks. The rule for a rollback's wait was [undone](bugs/rollback-wait-misses-push-to-unchanged-slot.md), so the history check reports that open bug.
+
+Another independent model-run review read those corrections, and the tests that `75aacff0` changed. It accepted all three. `correct_revision` is stricter, but without a fleet wait it still excuses a resubmission at another node
+for a fault that ended up to 12 s before the retraction. The tests that `75aacff0` deleted covered only the rule that it undid.

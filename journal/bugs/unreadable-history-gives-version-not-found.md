@@ -8,3 +8,5 @@
 - **Cost:** One query of the peers for each unknown digest. Until the segment is readable or deleted, a lookup in that pool of a digest that [no other pool has](unreadable-history-of-peer-refuses-push.md) gives `internal` at that node and its peers, so a push that must exclude such a digest fails.
 - **Open:** Only linked peers are asked, since a second flood would halve the rate of searches. A node of 3e43869e does not answer. `unlinked_node_hides_unreadable_history` shows the first.
 - **Test:** `a_lookup_names_the_node_and_the_file_of_an_unreadable_history` in `crates/cli/tests/system/history_copies.rs`, and `reports_an_unreadable_block_that_may_hide_a_digest` in `crates/store/src/version_log.rs`.
+
+An independent model-run test of `47fdc5ce` showed the cost for a digest that a fork shares on real nodes, as with 3e43869e. `shared_digest_hides_unreadable_history` is its expected failure.
