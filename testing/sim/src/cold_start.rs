@@ -209,9 +209,13 @@ impl World {
         let remaining = self.list_persistent_nodes().filter(|peer| !self.hosts[*peer].is_destroyed);
         let node_ids =
             BTreeSet::from_iter(remaining.clone().map(|peer| self.hosts[peer].disk.node_id));
-        let has_only_new_nodes = self
-            .iter_fleet_cores(node)
-            .all(|core| core.check_readiness() == Err(NotReady::NewInStoppedFleet));
+        // A removed node that remembers only removed members adds as little to a majority as a new one.
+        let has_only_new_nodes = self.iter_fleet_cores(node).all(|core| {
+            matches!(
+                core.check_readiness(),
+                Err(NotReady::NewInStoppedFleet | NotReady::NoMajority { known_count: 0, .. })
+            )
+        });
         let find_node_id = |address: &str| self.find_surviving_node_id(node, address);
         let peers = remaining.filter(|peer| !self.are_in_separate_fleets(node, *peer));
         let directories = peers.map(|peer| &*self.hosts[peer].disk.members);
@@ -265,6 +269,7 @@ fn lacks_majority(members: &[Arc<Member>], find_node_id: impl Fn(&str) -> Option
 
 #[cfg(test)]
 mod tests {
+    use mergemesh_crdt::{FleetFact, Record};
     use mergemesh_protocol::Identity;
 
     use super::*;
@@ -368,6 +373,30 @@ mod tests {
             world.list_nodes().for_each(|node| world.start_process(node));
             world.run_for(Duration::from_secs(3)).unwrap();
             assert_eq!(world.needs_declared_start(0), expected, "has_clone: {has_clone}");
+            world.declare_start_of_shrunken_fleet();
+            assert!(world.wait_for_catch_ups(0).unwrap().is_some());
+        }
+    }
+
+    #[test]
+    fn the_operator_declares_a_start_if_every_remembered_member_is_removed() {
+        for (removed_count, expected) in [(3, true), (1, false)] {
+            let mut world = World::new(Scenario::create_scale_test(0, 4), None);
+            world.store_members(3);
+            let records = Vec::from_iter(world.hosts[..removed_count].iter().map(|host| {
+                let (node_id, incarnation) = (host.disk.node_id, START_UNIX_MS - 1);
+                let fact = FleetFact::MemberRemoved { node_id, incarnation };
+                Record::new(START_UNIX_MS, &fact.into_operation())
+            }));
+            world.observe_history(&records);
+            world.hosts[0].disk.log.replace_records(&records);
+            world.hosts.iter_mut().for_each(|host| host.start_count = 1);
+            // New nodes replace the members 1 and 2.
+            (1..3).for_each(|node| world.hosts[node].disk = Disk::new(Hash([node as u8; 32])));
+            world.hosts[3].is_destroyed = true;
+            (0..3).for_each(|node| world.start_process(node));
+            world.run_for(Duration::from_secs(3)).unwrap();
+            assert_eq!(world.needs_declared_start(0), expected, "removed_count: {removed_count}");
             world.declare_start_of_shrunken_fleet();
             assert!(world.wait_for_catch_ups(0).unwrap().is_some());
         }

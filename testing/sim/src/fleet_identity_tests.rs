@@ -476,6 +476,28 @@ fn a_founder_need_not_know_a_fleet_that_a_listed_node_has_adopted_behind_a_parti
 }
 
 #[test]
+fn a_founder_need_not_know_a_fleet_that_a_listed_node_has_adopted_just_before_a_partition() {
+    for (delay_ms, expected) in [(0, false), (2000, true)] {
+        let mut world = World::start_with_wiped_group(0);
+        // Node 6 handles no message, and so stays empty.
+        world.get_process(6).unwrap().paused_tasks = Some(Default::default());
+        world.network.partitions.clear();
+        let deadline = world.now + PHASE_DURATION;
+        while !world.hosts[5].disk.log.has_durable_record() {
+            assert!(world.now < deadline, "node 5 has not adopted the fleet");
+            world.check_progress();
+            world.run_for(Duration::from_millis(100)).unwrap();
+        }
+        world.run_for(Duration::from_millis(delay_ms)).unwrap();
+        let sides = world.list_nodes().map(|node| Some(usize::from(node > 5)));
+        world.partition_nodes(sides.collect(), false, PHASE_DURATION);
+        world.check_progress();
+        assert!(world.must_know_node(6, 5));
+        assert_eq!(world.must_know_fleet(6, 5), expected, "delay_ms: {delay_ms}");
+    }
+}
+
+#[test]
 fn a_founder_must_know_a_listed_node_that_had_its_fleet_before_the_partition() {
     let mut world = World::start_groups(0, [4..6, 4..6]);
     world.create_pool_everywhere("first").unwrap();

@@ -463,3 +463,39 @@ fn a_push_waits_until_a_node_has_changed_to_the_alternate_copy_of_a_lost_payload
 fn no_client_aborts_the_founding_write_of_a_fleet_with_ephemeral_nodes() {
     run_scenario(Scenario::generate_from_seed(820_000_576), None).unwrap();
 }
+
+/// About 25 chained payloads have a base that no node holds, and every node searches for each.
+#[test]
+#[should_panic(expected = "BoundedIdleTraffic")]
+fn searches_for_payloads_with_a_lost_base_stay_within_the_idle_traffic_limit() {
+    let seed = 773_002_536;
+    let mut scenario = Scenario::generate_from_seed(seed).with_chains();
+    scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
+    run_scenario(scenario, None).unwrap();
+}
+
+/// A union refuses the survivor's fleet until nodes are added to it, which the simulated operator does not do.
+#[test]
+#[should_panic(expected = "have different records")]
+fn a_sole_survivor_of_an_upgrade_is_united_with_the_fleet_that_replaced_its_peers() {
+    run_scenario(Scenario::generate_from_seed(774_005_994), None).unwrap();
+}
+
+/// A model has one stripe, whose owner is late in every merge of a cell with many distinct sets.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn an_overloaded_owner_finishes_its_own_shared_merge_in_time() {
+    let seed = 775_006_627;
+    let mut scenario = Scenario::generate_from_seed(seed).with_chains();
+    scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
+    run_scenario(scenario, None).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "NoSlotGap")]
+fn seed_775008411_leaves_no_gap_in_a_slot() {
+    let seed = 775_008_411;
+    let mut scenario = Scenario::generate_from_seed(seed).with_chains();
+    scenario.sharing = Some(Sharing::generate_from_seed(seed, scenario.merge_time));
+    run_scenario(scenario, None).unwrap();
+}

@@ -13,6 +13,8 @@ use crate::world::World;
 
 /// After a fault, a member may stay marked down and without a link for this long.
 const REJOIN_TIME: Duration = Duration::from_secs(10);
+/// A node that has just started defers the adoption of a peer's fleet until it has dialed its seeds.
+const ADOPTION_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Reachability {
@@ -20,6 +22,10 @@ pub(super) struct Reachability {
     partitions: BTreeMap<u64, (Vec<Option<usize>>, Duration)>,
     /// By partition id, the nodes whose disks had no record when it was first observed.
     empty_nodes: BTreeMap<u64, BTreeSet<usize>>,
+    /// By node, when its disk was last observed without a record.
+    last_empty_times: BTreeMap<usize, Duration>,
+    /// By partition id, the nodes whose disks had no record at some time in the [`ADOPTION_TIME`] before it.
+    recently_empty_nodes: BTreeMap<u64, BTreeSet<usize>>,
     /// When the network last lost or reordered messages, which can fail any dial.
     last_degradation: Option<Duration>,
     /// When a process last stopped or was paused, or a fault last affected the network.
@@ -66,12 +72,16 @@ impl World {
         }
         let (reachability, now) = (&mut self.oracle.reachability, self.now);
         reachability.withholding_times.extend(self.faults.withheld_blob.map(|hash| (hash, now)));
+        let is_empty = |node: &usize| !self.hosts[*node].disk.log.has_durable_record();
+        let list_empty_nodes = || (0..self.hosts.len()).filter(is_empty);
+        reachability.last_empty_times.extend(list_empty_nodes().map(|node| (node, now)));
         for (id, partition) in &self.network.partitions {
             let create_entry = || (partition.sides.clone(), now);
             reachability.partitions.entry(*id).or_insert_with(create_entry).1 = now;
-            reachability.empty_nodes.entry(*id).or_insert_with(|| {
-                let nodes = 0..self.hosts.len();
-                nodes.filter(|node| !self.hosts[*node].disk.log.has_durable_record()).collect()
+            reachability.empty_nodes.entry(*id).or_insert_with(|| list_empty_nodes().collect());
+            reachability.recently_empty_nodes.entry(*id).or_insert_with(|| {
+                let times = reachability.last_empty_times.iter();
+                times.filter(|(_, time)| now <= **time + ADOPTION_TIME).map(|it| *it.0).collect()
             });
         }
         if self.faults.loss_probability + self.faults.reordering_probability > 0.0 {
@@ -136,16 +146,18 @@ impl World {
             || self.has_linked_quorum(node)
     }
 
-    /// Returns whether the empty `other` has adopted an older fleet during a partition that separates it from
-    /// `node`, and that has ended at most [`REJOIN_TIME`] ago.
+    /// Returns whether the empty `other` has adopted an older fleet during, or at most [`ADOPTION_TIME`] before,
+    /// a partition that separates it from `node`, and that has ended at most [`REJOIN_TIME`] ago.
     pub(super) fn has_joined_behind_partition(&self, node: usize, other: usize) -> bool {
-        let Reachability { partitions, empty_nodes, .. } = &self.oracle.reachability;
+        let Reachability { partitions, empty_nodes, recently_empty_nodes, .. } =
+            &self.oracle.reachability;
         partitions.iter().any(|(id, (sides, end_time))| {
             self.now <= *end_time + REJOIN_TIME
                 && sides[node].zip(sides[other]).is_some_and(|(own, other)| own != other)
-                && empty_nodes[id].contains(&other)
+                && recently_empty_nodes[id].contains(&other)
                 && self.list_nodes().any(|member| {
-                    !empty_nodes[id].contains(&member)
+                    member != other
+                        && !empty_nodes[id].contains(&member)
                         && self.get_fleet_id(member) == self.get_fleet_id(other)
                 })
         })

@@ -712,6 +712,12 @@ impl World {
             WriteRequest::Promote(request) => &request.pool_id,
             WriteRequest::SetFiles(files) => &files.pool_id,
             WriteRequest::Annotate(request) => &request.pool_id,
+            // A fold or an upload gives the fork another base than that of its source.
+            WriteRequest::Fork(fork)
+                if self.oracle.ledger.get_base(&fork.source_id) == Some(fork.definition.base) =>
+            {
+                &fork.source_id
+            }
             _ => return false,
         };
         let definition = self.oracle.ledger.get_definition(pool_id);
@@ -903,7 +909,7 @@ impl World {
 #[cfg(test)]
 mod tests {
     use mergemesh_crdt::{Deletion, Keep, PoolDefinition};
-    use mergemesh_protocol::{SlotGuard, SlotPush, SlotTarget};
+    use mergemesh_protocol::{ForkRequest, SlotGuard, SlotPush, SlotTarget};
     use mergemesh_types::{BlobRef, Weight};
 
     use super::*;
@@ -1014,6 +1020,36 @@ mod tests {
         assert_eq!(find_failed_check("other", 1, false), Some(Check::RefusedWriteInvisible));
         assert_eq!(find_failed_check("pool", 0, false), Some(Check::DelayedRequest));
         assert_eq!(find_failed_check("pool", 1, true), Some(Check::DelayedRequest));
+    }
+
+    #[test]
+    fn a_fork_needs_a_lost_base_only_if_it_has_that_of_its_source() {
+        let needs_lost_base = |is_destroyed, has_source_base: bool| {
+            let (mut world, hash) = create_fleet();
+            let source_id = world.workload.pool_ids[0];
+            let mut definition = world.oracle.ledger.get_definition(&source_id).unwrap().clone();
+            definition.name = "fork".to_owned();
+            if !has_source_base {
+                definition.base.hash = Hash([1; 32]);
+            }
+            if is_destroyed {
+                world.hosts.iter_mut().for_each(|host| host.disk.files.clear());
+                world.observe_destruction(hash);
+            }
+            let request = WriteRequest::Fork(ForkRequest {
+                source_id,
+                definition,
+                contributions: Default::default(),
+                slots: Default::default(),
+                ancestry: Default::default(),
+            });
+            let attempt = Attempt { node: 0, request, retry_count: 0, first_byte_time: world.now };
+            world.observe_write(u64::MAX, attempt);
+            world.needs_lost_base(&world.oracle.writes.pending[&u64::MAX])
+        };
+        assert!(needs_lost_base(true, true));
+        assert!(!needs_lost_base(false, true));
+        assert!(!needs_lost_base(true, false));
     }
 
     #[test]
