@@ -30,9 +30,9 @@ Expected failure: `a_sole_survivor_of_an_upgrade_is_united_with_the_fleet_that_r
 
 ## 775008411 with `--sharing --chains`: an empty slot after a restore (open, partly diagnosed)
 
-`NoSlotGap`. A pool was deleted, and restored at 66.6 s with a replacement in one slot. The node evicted the old payload at 70.1 s, when it held the successor as a chained file. At 75.3 s a fault damaged every copy of one blob, and from 76.6 s the node kept scanning the successor's file. Its first merge since the restore, at 110.5 s, had neither contribution.
+`NoSlotGap`. A pool was deleted, and restored at 66.6 s with a replacement in one slot. The node evicted the old payload at 70.1 s, when it held the successor as a chained file. At 75.3 s a fault damaged every copy of a link of that chain. Its first merge since the restore, at 110.5 s, had neither contribution.
 
-The successor is probably unavailable, which the limits of promises 26 and 29 may cover. Whether the oracle or the product is wrong was not established.
+So no node can decode the successor, and this one lacks the predecessor. The limits of promises 26 and 29 may cover that. Whether the oracle or the product is wrong was not established.
 
 Expected failure: `seed_775008411_leaves_no_gap_in_a_slot`.
 
