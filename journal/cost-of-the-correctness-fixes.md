@@ -57,3 +57,33 @@ The same command and method, with `3e43869e` against `0ddad2ff`. Each run drew i
 
 The fixes make the join 11 to 36% slower, and the whole run takes 13 to 59% more CPU time. The slowest push is slower in two of three pairs, and the slowest retraction in all three.
 The heal is unchanged. The cost was not attributed to single fixes.
+
+## `train-local` after the reservations
+
+`3e43869e` against `a3df5d79`, with the harness of `a3df5d79` for both. Pairs 1 to 3 had the seeds 94302079, 94309998 and 94317917, and `3e43869e` ran first in each.
+[The benchmarks](../docs/benchmarks.md#the-training-load) have the command, time to fleet and the targets. The figures of `5c9819e7` that they replace are in [the earlier comparison](train-local-with-slow-members.md#free-disks-without-and-with-slow-members).
+All 12 runs acknowledged and served their 18 writes. Only the three runs of `a3df5d79` without slow members computed the reference fold.
+
+A stage is its mean on the slowest node, for checkpoints; for adapters.
+
+| Slow members | Pair | Commit | Acknowledgement p50 / maximum | `commit` | `queue` | `merge` | Slowest retraction | CPU for a write, median node | Synced write GB/s | Wait for the host's CPUs |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 | 1 | `3e43869e` | 2.1 / 5.1 | 0.73; 1.55 | 0.33; 0.43 | 0.86; 1.30 | 2.5 | 0.81 | 2.73 | 2 |
+| 0 | 1 | `a3df5d79` | 2.3 / 6.5 | 1.13; 1.58 | 0.47; 0.52 | 1.08; 1.86 | 3.0 | 0.87 | 2.42 | 1 |
+| 0 | 2 | `3e43869e` | 2.6 / 8.4 | 1.95; 1.42 | 0.03; 0.00 | 0.78; 1.25 | 2.1 | 0.91 | 1.86 | 1 |
+| 0 | 2 | `a3df5d79` | 2.8 / 10.4 | 2.24; 1.40 | 0.27; 0.00 | 0.87; 2.00 | 2.2 | 0.92 | 1.40 | 12 |
+| 0 | 3 | `3e43869e` | 1.6 / 6.0 | 1.12; 0.99 | 0.00; 0.39 | 0.69; 1.06 | 1.9 | 0.79 | 1.74 | 7 |
+| 0 | 3 | `a3df5d79` | 1.8 / 7.2 | 1.45; 1.24 | 0.15; 0.62 | 0.59; 1.12 | 2.3 | 0.85 | 1.42 | 11 |
+| 2 | 1 | `3e43869e` | 2.1 / 11.5 | 1.07; 2.55 | 0.64; 0.82 | 2.13; 2.01 | 4.4 | 0.89 | 1.55 | 6 |
+| 2 | 1 | `a3df5d79` | 1.9 / 10.8 | 1.30; 2.40 | 1.36; 1.57 | 2.40; 2.55 | 5.6 | 0.91 | 1.70 | 14 |
+| 2 | 2 | `3e43869e` | 2.9 / 14.2 | 3.83; 1.71 | 0.30; 0.00 | 1.58; 2.32 | 2.2 | 0.98 | 1.74 | 5 |
+| 2 | 2 | `a3df5d79` | 3.1 / 11.6 | 3.57; 1.56 | 0.21; 0.29 | 1.43; 2.38 | 4.3 | 0.96 | 1.67 | 2 |
+| 2 | 3 | `3e43869e` | 1.8 / 6.1 | 1.42; 1.16 | 0.39; 0.18 | 1.84; 1.75 | 4.5 | 0.84 | 1.75 | 2 |
+| 2 | 3 | `a3df5d79` | 1.9 / 6.3 | 1.73; 1.05 | 0.28; 0.56 | 1.52; 1.37 | 3.6 | 0.81 | 1.64 | 2 |
+
+- **Without slow members, `a3df5d79` has the slower maximum in every pair,** by 5, 24 and 22%. The median changes by +15, -1 and +24%. It meets the limit with one seed, and `3e43869e` with two.
+  The median acknowledgement takes 0.2 s longer, a checkpoint's `commit` 0.3 to 0.4 s, and a write 1 to 8% more CPU time. Clients send the same bytes, 1.23 to 1.29 times the entropy.
+- **With slow members, the builds differ in both directions.** The median changes by +27, +28 and -8%, and the maximum by +13, -20 and +13%.
+- **The cost was not attributed to single fixes.** `5c9819e7` showed no consistent difference from `3e43869e`, with other seeds. Since then a slot push with a head, as every push of this load is, takes a [reservation](../docs/internals/gossip.md#conditional-writes).
+  That may lengthen `commit`, but does not directly explain the longer `queue` and `merge`. No build without it was measured.
+  The machine may explain a part: in the pairs without slow members, the disk's probe was 11 to 25% slower in the run of `a3df5d79`.
