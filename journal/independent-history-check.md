@@ -30,3 +30,8 @@ On a tie, the check now requires duplicates to beat a deactivation and to lose a
 It also required the wait of a rollback to succeed if that had won its own slots, and to fail if the other side had changed another slot. Where both apply, it now requires the second, which is [an open bug](bugs/rollback-wait-misses-push-to-unchanged-slot.md).
 
 It expected the next revision from a `--resubmit` on the other side of a partition than the retraction, which promise 34 excludes. If a network fault overlaps them, it now checks that push as one of the previous revision.
+
+## The run at `1dae7cf5`
+
+The seven default profiles and `mixed` ran once each with seed 90417, on a busy machine: 3,673 commands that write, 175 faults and 192,138 checks. The only violation, in `conflicts`, is that open bug of a rollback's wait.
+[Its README](../testing/history/README.md#what-a-history-cannot-decide) lists the promises that it cannot decide.

@@ -49,3 +49,13 @@ Expected failure: `an_overloaded_owner_finishes_its_own_shared_merge_in_time`.
 `BoundedIdleTraffic`, first on `b87149b6`. An idle node sends 2,042 B/s against a limit of 2,000, while the nodes search for about 25 chained payloads whose base is lost everywhere.
 
 Expected failure: `searches_for_payloads_with_a_lost_base_stay_within_the_idle_traffic_limit`.
+
+## Counts, and the second reading
+
+At the first attempt, 9,998 of the 10,000 plain seeds passed, and 9,996 of the 10,000 others. Another model read the three corrections, and ran none of them.
+
+| Correction | Verdict |
+|---|---|
+| `has_joined_behind_partition` | Looser by 1 s, which is the time for which an adoption is deferred. It still needs a member that had the fleet before the partition, and now another one than the listed node |
+| `needs_lost_base` | Narrow: only a fork with its source's base, and only if that base is lost, as for every other write |
+| `needs_declared_start` | No check is looser. The simulated operator takes a documented step in one more state. The message "0 of the 0 nodes" is misleading |
