@@ -38,11 +38,17 @@ async fn find_durable_file(context: &Context, node: usize, hash: &str) -> Result
 async fn destroy_blob(context: &Context, hash: String) -> Result<String> {
     let nodes = context.list_nodes();
     let mut paths = Vec::new();
-    for &node in &nodes {
-        paths.push(find_durable_file(context, node, &hash).await?);
+    // After a repair, a node deletes its replaced file while another has yet to create its own.
+    for _ in 0..2 {
+        paths.clear();
+        for &node in &nodes {
+            paths.push(find_durable_file(context, node, &hash).await?);
+        }
     }
     context.pause_running_nodes(&nodes)?;
-    paths.iter().try_for_each(|path| flip_bit(path, 1000, 0).map(drop))?;
+    for path in &paths {
+        ensure!(flip_bit(path, 1000, 0)?, "precondition: {path:?} is deleted or truncated");
+    }
     nodes.iter().try_for_each(|&node| context.get_cluster().resume_node(node))?;
     context.wait_for_replies(&nodes, POOL_PATH, |reply| reply.body["pending_count"] == 1).await?;
     Ok(hash)
